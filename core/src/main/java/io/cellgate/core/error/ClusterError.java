@@ -1,0 +1,40 @@
+package io.cellgate.core.error;
+
+/** Errors of the transaction and cut layers. */
+public enum ClusterError implements ErrorCode {
+  INTERNAL(1105, "HY000"),
+  TRANSACTION_TOO_LARGE(1197, "HY000"),
+  LOCK_WAIT_TIMEOUT(1205, "HY000"),
+  /** A write conflict, a deadlock or lost locks. The whole transaction was rolled back. */
+  CONFLICT(1213, "40001"),
+  UNSUPPORTED(1235, "42000"),
+  INTERRUPTED(1317, "70100"),
+  /** A {@link io.cellgate.core.shard.ShardView#requireValue} guard failed. */
+  SCHEMA_CHANGED(1412, "HY000"),
+  READ_ONLY_TRANSACTION(1792, "25006"),
+  NOT_FRESH(9001, "40001"),
+  OVERLOADED(9002, "40001"),
+  NO_PRIMARY(9003, "40001"),
+  OUTCOME_UNKNOWN(9004, "40003"),
+  INVALID_TOKEN(9005, "HY000"),
+  /** A frozen cut expired, was released or exceeds its disk budget. */
+  FROZEN_CUT_UNAVAILABLE(9006, "HY000");
+
+  private final int code;
+  private final String sqlState;
+
+  ClusterError(int code, String sqlState) {
+    this.code = code;
+    this.sqlState = sqlState;
+  }
+
+  @Override
+  public int getCode() {
+    return code;
+  }
+
+  @Override
+  public String getSqlState() {
+    return sqlState;
+  }
+}

@@ -1,0 +1,27 @@
+package io.cellgate.core.runtime;
+
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * The only source of time, timers, randomness and background work for protocol logic, so that the
+ * simulator can replace all of them. State belongs to one loop, and callbacks run on that loop.
+ */
+public interface EventLoop {
+  /** Returns monotonic time, comparable only within this process. It can be negative. */
+  long nanoTime();
+
+  /** Runs {@code task} on this loop after pending I/O events. Callable from any thread. */
+  void execute(Runnable task);
+
+  Cancellable schedule(long delayNanos, Runnable task);
+
+  /**
+   * Runs blocking {@code work} off the loop, then {@code callback} on it. Calls can overlap. If
+   * {@code work} throws, the process stops: it must return the failures that the caller handles.
+   */
+  <T> void executeBlocking(Callable<T> work, Consumer<T> callback);
+
+  RandomGenerator getRandom();
+}

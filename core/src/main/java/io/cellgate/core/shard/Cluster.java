@@ -1,0 +1,36 @@
+package io.cellgate.core.shard;
+
+import io.cellgate.core.runtime.Callback;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The sharded, transactional key-value store, as one event loop of a router sees it. */
+public interface Cluster {
+  /** The promised bound on the staleness of a replica read. */
+  long MAX_STALENESS_NANOS = 5_000_000_000L;
+
+  int getShardCount();
+
+  /**
+   * Opens a read-only session on replicas. Its first batch chooses the cut, at or above {@code
+   * minPosition}. This is cheap enough for every autocommit SELECT.
+   */
+  ShardSession openCut(long minPosition, long maxStalenessNanos);
+
+  /** Like {@link #openCut}, but freezes the cut on every shard, so that it lasts until closed. */
+  void openLongSnapshot(long minPosition, long maxStalenessNanos, Callback<ShardSession> callback);
+
+  /** Begins a transaction whose snapshot is at or above {@code minPosition}. Sends nothing yet. */
+  Transaction beginTransaction(long minPosition, long lockWaitTimeoutNanos);
+
+  /** Returns the cut that a read would use now, given {@code minPosition}. */
+  long chooseCut(long minPosition);
+
+  /**
+   * Returns, by shard, the index of the last log entry at or below the recent cut {@code position}.
+   */
+  void getLogIndexes(long position, Callback<List<Long>> callback);
+
+  /** Returns the id of the copy that a request to {@code shard} would use now, or null if none. */
+  @Nullable String findCopyId(int shard, boolean primary);
+}

@@ -1,0 +1,28 @@
+package io.cellgate.core.shard;
+
+import io.cellgate.core.runtime.Callback;
+import java.util.List;
+
+/**
+ * Runs programs on any shards at one snapshot. Routing, retries, waiting and failover are hidden
+ * behind it. A session belongs to one event loop and runs one operation at a time.
+ */
+public interface ShardSession {
+  /**
+   * Runs a batch in parallel, at most one request per shard, and returns the pages in request
+   * order. A statement puts the first page of all its shards in one batch: freshness is checked on
+   * every request without a continuation, and only the session's first batch can still move its
+   * cut.
+   */
+  void execute(List<ShardRequest> requests, Callback<List<Page>> callback);
+
+  /** Returns the position that the caller's token must cover, or 0 before any result. */
+  long getPosition();
+
+  /**
+   * Ends the session and rolls back what is not committed. A running operation fails with {@link
+   * io.cellgate.core.error.ClusterError#INTERRUPTED}, unless its commit may have been sent: then it
+   * reports the real outcome. Idempotent.
+   */
+  void close();
+}

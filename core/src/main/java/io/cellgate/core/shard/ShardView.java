@@ -1,0 +1,42 @@
+package io.cellgate.core.shard;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shard as a {@link ShardProgram} sees it: the snapshot, plus the transaction's own writes.
+ *
+ * <p>Any method can throw an unchecked exception that suspends the program, for example on a held
+ * lock or an in-doubt row. The node then discards the program's output and writes, and later runs
+ * it again from the start. A program must let such exceptions pass and close its cursors.
+ *
+ * <p>The first byte of a key is from 0x00 to 0xFE; 0xFF is the node's own. An open cursor does not
+ * see writes made after it was opened. At a cut, the locking and writing methods throw {@link
+ * io.cellgate.core.error.ClusterError#READ_ONLY_TRANSACTION}.
+ */
+public interface ShardView extends KeyValueReader {
+  /**
+   * Throws {@link io.cellgate.core.error.ClusterError#SCHEMA_CHANGED} unless {@code key} holds
+   * {@code expectedValue}. If the transaction writes, it commits only while that is still true,
+   * without locking the key. Programs guard the version of each table that they were planned for.
+   */
+  void requireValue(byte[] key, byte[] expectedValue);
+
+  /**
+   * Locks {@code key}, present or not, until the transaction ends, and returns its newest value.
+   * The snapshot moves forward if that is newer. Prefer this to {@link #get} followed by a write: a
+   * hot row then queues writers instead of failing them.
+   */
+  byte @Nullable [] getForUpdate(byte[] key);
+
+  /** Locks and writes {@code key}. The node keeps both arrays. */
+  void put(byte[] key, byte[] value);
+
+  /** Locks and deletes {@code key}. */
+  void delete(byte[] key);
+
+  /**
+   * Frees {@code range} some seconds after the commit. The same transaction must invalidate a guard
+   * so that no later program reads or writes the range again.
+   */
+  void discardRange(KeyRange range);
+}

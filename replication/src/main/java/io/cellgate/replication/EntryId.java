@@ -1,0 +1,17 @@
+package io.cellgate.replication;
+
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.codec.ByteWriter;
+
+/** Names a log entry, or with {@link #NONE} the start of the log. The first index is 1. */
+public record EntryId(long term, long index, long position) {
+  public static final EntryId NONE = new EntryId(0, 0, 0);
+
+  public void writeTo(ByteWriter writer) {
+    writer.writeVarLong(term).writeVarLong(index).writeLong(position);
+  }
+
+  public static EntryId readFrom(ByteReader reader) {
+    return new EntryId(reader.readVarLong(), reader.readVarLong(), reader.readLong());
+  }
+}

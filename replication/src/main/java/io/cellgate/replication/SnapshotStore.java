@@ -1,0 +1,37 @@
+package io.cellgate.replication;
+
+import java.util.function.Consumer;
+
+/** The state machine's side of catch-up by snapshot. Callbacks run on the event loop. */
+public interface SnapshotStore {
+  /** Opens a consistent image of the state at or after the last compacted entry. */
+  Source openSource();
+
+  /** Starts receiving an image. At most one sink is open. */
+  Sink openSink();
+
+  /** An image that is being sent. One read is outstanding at a time. */
+  interface Source {
+    /** Returns the last entry that the image reflects. */
+    EntryId getLastEntry();
+
+    /** Passes the next chunk to {@code callback}; an empty chunk marks the end. */
+    void readChunk(Consumer<byte[]> callback);
+
+    void close();
+  }
+
+  /** An image that is being received. One operation is outstanding at a time. */
+  interface Sink {
+    void writeChunk(byte[] chunk, Runnable onWritten);
+
+    /**
+     * Replaces the state with the image, atomically and durably. The state machine pulls no entry
+     * from this call until {@code onInstalled} has returned, then resumes after the image.
+     */
+    void install(Runnable onInstalled);
+
+    /** Discards a partly received image. */
+    void abort();
+  }
+}

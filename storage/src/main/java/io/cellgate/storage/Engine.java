@@ -1,0 +1,54 @@
+package io.cellgate.storage;
+
+import io.cellgate.core.shard.KeyRange;
+import io.cellgate.core.shard.KeyValueReader;
+import java.util.List;
+
+/**
+ * An ordered key-value store with one version of each key and no log of its own. After a crash it
+ * holds some prefix of the batches written, at least those before the last completed {@link
+ * #flush}. Unless a method says otherwise it runs on the event loop and does not wait for the disk
+ * to sync. A read or write that finds damaged data throws {@link EngineCorruptedException}.
+ */
+public interface Engine extends KeyValueReader, AutoCloseable {
+  /**
+   * Applies {@code writes} in order and then deletes {@code deletedRanges}, atomically.
+   *
+   * @return false, having written nothing, if the engine would stall; the caller retries later
+   */
+  boolean tryWrite(List<Write> writes, List<KeyRange> deletedRanges);
+
+  /** Makes all earlier batches durable. It blocks, so it runs off the event loop. */
+  void flush();
+
+  /**
+   * Returns the current state. It stays readable, from any thread, across {@link Import#activate}.
+   */
+  Snapshot createSnapshot();
+
+  /** Starts building a replacement for the whole state. */
+  Import startImport();
+
+  @Override
+  void close();
+
+  /** An unchanging state of the engine. */
+  interface Snapshot extends KeyValueReader, AutoCloseable {
+    @Override
+    void close();
+  }
+
+  /** A replacement state. A crash before {@link #persist} completes leaves the old state whole. */
+  interface Import {
+    /** Adds {@code writes}, whose keys ascend across all calls. Runs off the event loop. */
+    void add(List<Write> writes);
+
+    /** Durably makes this the state that a restart opens. Runs off the event loop. */
+    void persist();
+
+    /** After {@link #persist}, switches the running engine to this state. */
+    void activate();
+
+    void abort();
+  }
+}
