@@ -49,6 +49,17 @@ public interface ReplicatedLog {
    */
   void transferPrimary(int copyIndex);
 
+  /** While {@code draining}, this copy hands the primary role away and is not handed it back. */
+  void setDraining(boolean draining);
+
+  /**
+   * Counts this copy toward quorums although its disk may be old or empty. Acknowledged writes can
+   * be lost, so only an explicit operator command calls it, on every reachable copy of the shard.
+   */
+  void acceptDataLoss();
+
+  ReplicationStatus getStatus();
+
   /** Starts a log. No listener method runs before {@link #start} returns. */
   @FunctionalInterface
   interface Factory {

@@ -1,0 +1,26 @@
+package io.cellgate.replication;
+
+import io.cellgate.core.position.PositionClock;
+import io.cellgate.core.runtime.Counters;
+import io.cellgate.core.runtime.EventLoop;
+import io.cellgate.core.topology.NodeSpec;
+import io.cellgate.core.topology.Topology;
+import io.cellgate.replication.disk.Disk;
+import io.cellgate.transport.Network;
+
+/**
+ * What one copy's log needs from its process.
+ *
+ * @param disk a directory that only this log uses
+ * @param mirror a directory that only this log uses, that outlives the process but not the boot
+ *     (tmpfs), and that is never backed up or restored
+ */
+public record ReplicationEnvironment(
+    Topology topology,
+    NodeSpec node,
+    EventLoop loop,
+    Network network,
+    PositionClock clock,
+    Disk disk,
+    Disk mirror,
+    Counters counters) {}

@@ -1,0 +1,23 @@
+package io.cellgate.replication;
+
+/**
+ * The tunable timings and sizes of a log. None of them affects safety.
+ *
+ * @param idleIntervalNanos a primary appends an empty entry after this long without an entry
+ * @param failbackDelayNanos how long a more preferred copy stays caught up before it becomes
+ *     primary again
+ * @param segmentBytes the size at which a log segment ends
+ * @param retainedBytes log kept below the compacted entry, so that a short outage needs no snapshot
+ * @param cachedBytes the newest entries that stay in memory
+ * @param catchUpBytesPerSecond the rate at which a primary sends old entries and snapshots
+ */
+public record ReplicationOptions(
+    long idleIntervalNanos,
+    long failbackDelayNanos,
+    int segmentBytes,
+    long retainedBytes,
+    long cachedBytes,
+    long catchUpBytesPerSecond) {
+  public static final ReplicationOptions DEFAULT =
+      new ReplicationOptions(50_000_000L, 20_000_000_000L, 8 << 20, 128 << 20, 4 << 20, 16 << 20);
+}

@@ -1,0 +1,16 @@
+package io.cellgate.replication;
+
+/**
+ * A copy's view of its shard, for operators.
+ *
+ * @param primaryIndex an index into the shard's copies, or -1
+ * @param problem why this copy or its shard cannot make progress; empty if nothing is wrong
+ */
+public record ReplicationStatus(
+    long term,
+    int primaryIndex,
+    boolean verified,
+    boolean draining,
+    long committedIndex,
+    long lastIndex,
+    String problem) {}

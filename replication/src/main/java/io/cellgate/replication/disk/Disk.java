@@ -1,0 +1,25 @@
+package io.cellgate.replication.disk;
+
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * A flat directory of files. Every call may block. Implementations are thread-safe.
+ *
+ * <p>After a power loss, any write or truncation since the file's last {@link DiskFile#sync} may be
+ * lost or partly applied, and any creation or deletion since the last {@link #syncDirectory} may be
+ * undone. A process crash loses nothing.
+ */
+public interface Disk {
+  /** Returns the names of all files, in no particular order. */
+  List<String> listFiles() throws IOException;
+
+  /** Opens the file {@code name}, creating it empty if it does not exist. */
+  DiskFile openFile(String name) throws IOException;
+
+  /** Deletes the file {@code name} if it exists. */
+  void deleteFile(String name) throws IOException;
+
+  /** Makes all earlier creations and deletions durable. */
+  void syncDirectory() throws IOException;
+}
