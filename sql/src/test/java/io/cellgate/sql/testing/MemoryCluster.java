@@ -1,0 +1,140 @@
+package io.cellgate.sql.testing;
+
+import io.cellgate.core.runtime.Callback;
+import io.cellgate.core.shard.Cluster;
+import io.cellgate.core.shard.ShardProgram;
+import io.cellgate.core.shard.ShardRequest;
+import io.cellgate.core.shard.ShardSession;
+import io.cellgate.core.shard.Transaction;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A single-threaded cluster for tests of the SQL layer. Sessions read a snapshot, and the first of
+ * two transactions that lock the same key and commit wins: the other fails with CONFLICT. Nothing
+ * waits for a lock. Callbacks run on the given executor, by default before the call returns.
+ */
+public final class MemoryCluster implements Cluster {
+  private final ShardProgram.Decoder decoder;
+  private final Consumer<Runnable> executor;
+  private final List<MemoryShard> shards;
+  private final List<List<ShardRequest>> batches = new ArrayList<>();
+  private final List<String> operations = new ArrayList<>();
+  private @Nullable RandomGenerator restartRandom;
+  private boolean recording;
+  private long position = 1;
+
+  public MemoryCluster(int shardCount, ShardProgram.Decoder decoder) {
+    this(shardCount, decoder, Runnable::run);
+  }
+
+  public MemoryCluster(int shardCount, ShardProgram.Decoder decoder, Consumer<Runnable> executor) {
+    this.decoder = decoder;
+    this.executor = executor;
+    this.shards = Stream.generate(MemoryShard::new).limit(shardCount).toList();
+  }
+
+  /** Suspends every program call once, at a random view operation, and runs it again. */
+  public void enableRestarts(long seed) {
+    restartRandom = new SplittableRandom(seed);
+  }
+
+  /** Clears {@link #getBatches} and {@link #getOperations}, and records them from now on. */
+  public void startRecording() {
+    recording = true;
+    batches.clear();
+    operations.clear();
+  }
+
+  public List<List<ShardRequest>> getBatches() {
+    return batches;
+  }
+
+  /** Returns the names of the view methods that programs called, and "commit" for each commit. */
+  public List<String> getOperations() {
+    return operations;
+  }
+
+  /** Returns the committed keys and values of {@code shard}. */
+  public NavigableMap<byte[], byte[]> getEntries(int shard) {
+    return shards.get(shard).copyEntries(position);
+  }
+
+  @Override
+  public int getShardCount() {
+    return shards.size();
+  }
+
+  @Override
+  public ShardSession openCut(long minPosition, long maxStalenessNanos) {
+    return new MemorySession(this, true);
+  }
+
+  @Override
+  public void openLongSnapshot(
+      long minPosition, long maxStalenessNanos, Callback<ShardSession> callback) {
+    MemorySession session = new MemorySession(this, true);
+    session.takeSnapshot();
+    executor.accept(() -> callback.onSuccess(session));
+  }
+
+  @Override
+  public Transaction beginTransaction(long minPosition, long lockWaitTimeoutNanos) {
+    return new MemorySession(this, false);
+  }
+
+  @Override
+  public long chooseCut(long minPosition) {
+    return position;
+  }
+
+  @Override
+  public void getLogIndexes(long position, Callback<List<Long>> callback) {
+    executor.accept(() -> callback.onSuccess(Collections.nCopies(shards.size(), position)));
+  }
+
+  @Override
+  public String findCopyId(int shard, boolean primary) {
+    return "shard-" + shard + (primary ? "-primary" : "-replica");
+  }
+
+  MemoryShard getShard(int shard) {
+    return shards.get(shard);
+  }
+
+  ShardProgram decodeProgram(byte[] program) {
+    return decoder.decode(program);
+  }
+
+  long allocatePosition() {
+    return ++position;
+  }
+
+  void execute(Runnable task) {
+    executor.accept(task);
+  }
+
+  /** Returns how many view operations the first attempt of a call may make. */
+  int chooseOperationLimit() {
+    return restartRandom == null ? Integer.MAX_VALUE : restartRandom.nextInt(12);
+  }
+
+  void recordBatch(List<ShardRequest> requests) {
+    if (recording) {
+      batches.add(List.copyOf(requests));
+    }
+  }
+
+  void recordOperation(String name) {
+    if (recording) {
+      operations.add(name);
+    }
+  }
+}
