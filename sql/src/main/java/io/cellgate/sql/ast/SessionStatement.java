@@ -1,0 +1,73 @@
+package io.cellgate.sql.ast;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A statement that reads or changes only the state of connections. */
+public sealed interface SessionStatement extends Statement {
+  /** BEGIN or START TRANSACTION. {@code readOnly} is null if no access mode is given. */
+  record Begin(@Nullable Boolean readOnly, boolean consistentSnapshot)
+      implements SessionStatement {}
+
+  record Commit() implements SessionStatement {}
+
+  record Rollback() implements SessionStatement {}
+
+  record Savepoint(String name) implements SessionStatement {}
+
+  record RollbackToSavepoint(String name) implements SessionStatement {}
+
+  record ReleaseSavepoint(String name) implements SessionStatement {}
+
+  record Use(String database) implements SessionStatement {}
+
+  /** KILL [CONNECTION], or KILL QUERY if {@code queryOnly}. */
+  record Kill(Expression connectionId, boolean queryOnly) implements SessionStatement {}
+
+  /** LOCK TABLES. {@code write} is true if any table is locked for writing. */
+  record LockTables(List<TableName> tables, boolean write) implements SessionStatement {}
+
+  record UnlockTables() implements SessionStatement {}
+
+  /** SET of variables and character sets. */
+  record SetVariables(List<Setting> settings) implements SessionStatement {}
+
+  /**
+   * SET TRANSACTION. A characteristic that is not given is null.
+   *
+   * @param isolationLevel as in {@code @@transaction_isolation}, such as READ-COMMITTED
+   */
+  record SetTransaction(Scope scope, @Nullable String isolationLevel, @Nullable Boolean readOnly)
+      implements SessionStatement {}
+
+  /** SHOW VARIABLES. A LIKE pattern arrives as a condition on the column Variable_name. */
+  record ShowVariables(boolean global, @Nullable Expression where) implements SessionStatement {}
+
+  /** SHOW STATUS, with {@code where} as in {@link ShowVariables}. */
+  record ShowStatus(boolean global, @Nullable Expression where) implements SessionStatement {}
+
+  /** SHOW WARNINGS, or SHOW ERRORS if {@code errorsOnly}. */
+  record ShowWarnings(boolean errorsOnly) implements SessionStatement {}
+
+  record ShowProcessList(boolean full) implements SessionStatement {}
+
+  record ShowCut() implements SessionStatement {}
+
+  /** One element of SET. Names are in lower case. */
+  sealed interface Setting {}
+
+  /** A bare word as the value, such as ON, arrives as a string. It can be DEFAULT. */
+  record SystemVariableSetting(String name, boolean global, Expression value) implements Setting {}
+
+  record UserVariableSetting(String name, Expression value) implements Setting {}
+
+  /** SET NAMES or SET CHARACTER SET. DEFAULT arrives as utf8mb4. */
+  record NamesSetting(String characterSet, @Nullable String collation) implements Setting {}
+
+  /** What SET TRANSACTION applies to. */
+  enum Scope {
+    NEXT_TRANSACTION,
+    SESSION,
+    GLOBAL
+  }
+}

@@ -1,0 +1,37 @@
+package io.cellgate.sql.ast;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The FROM clause or a part of it. */
+public sealed interface TableSource {
+  record Table(TableName name, @Nullable String alias, List<IndexHint> indexHints)
+      implements TableSource {}
+
+  /** A comma or CROSS JOIN is INNER with no condition. {@code usingColumns} is usually empty. */
+  record Join(
+      JoinType type,
+      TableSource left,
+      TableSource right,
+      @Nullable Expression condition,
+      List<String> usingColumns)
+      implements TableSource {}
+
+  /** A subquery in FROM. */
+  record Derived(Select select, String alias) implements TableSource {}
+
+  /** Constant rows. The parser never creates it; it replaces a table in a metadata query. */
+  record Inline(String alias, List<InlineColumn> columns, List<List<Literal>> rows)
+      implements TableSource {}
+
+  /** A nullable column: BIGINT if {@code integer}, else a case-insensitive VARCHAR. */
+  record InlineColumn(String name, boolean integer) {}
+
+  /** USE INDEX or FORCE INDEX, or IGNORE INDEX if {@code ignored}. It never changes a result. */
+  record IndexHint(boolean ignored, List<String> indexNames) {}
+
+  enum JoinType {
+    INNER,
+    LEFT
+  }
+}

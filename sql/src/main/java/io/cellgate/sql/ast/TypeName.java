@@ -1,0 +1,21 @@
+package io.cellgate.sql.ast;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A data type as written in a column definition or a cast.
+ *
+ * @param name in upper case, with synonyms resolved: INTEGER is INT, NUMERIC is DECIMAL, BOOLEAN is
+ *     TINYINT(1), REAL is DOUBLE, and a cast to SIGNED or UNSIGNED is BIGINT
+ * @param arguments the length, or the precision and scale
+ * @param members the values of an ENUM or SET
+ * @param characterSet in lower case, as is {@code collation}
+ */
+public record TypeName(
+    String name,
+    List<Integer> arguments,
+    List<String> members,
+    boolean unsigned,
+    @Nullable String characterSet,
+    @Nullable String collation) {}
