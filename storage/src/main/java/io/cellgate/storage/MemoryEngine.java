@@ -1,0 +1,137 @@
+package io.cellgate.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cellgate.core.shard.Cursor;
+import io.cellgate.core.shard.KeyRange;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** An {@link Engine} with no files, for tests and simulation. It never stalls. */
+public final class MemoryEngine implements Engine {
+  private State state = new State(new TreeMap<>(KeyRange.KEY_ORDER));
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    return state.get(key);
+  }
+
+  @Override
+  public Cursor scan(KeyRange range, boolean descending) {
+    return state.scan(range, descending);
+  }
+
+  @Override
+  public boolean tryWrite(List<Write> writes, List<KeyRange> deletedRanges) {
+    if (state.readerCount.get() > 0) {
+      state = new State(new TreeMap<>(state.entries));
+    }
+    state.apply(writes);
+    for (KeyRange range : deletedRanges) {
+      range.selectFrom(state.entries).clear();
+    }
+    return true;
+  }
+
+  @Override
+  public void flush() {}
+
+  @Override
+  public Snapshot createSnapshot() {
+    state.readerCount.incrementAndGet();
+    return state;
+  }
+
+  @Override
+  public Import startImport() {
+    State imported = new State(new TreeMap<>(KeyRange.KEY_ORDER));
+    return new Import() {
+      @Override
+      public void add(List<Write> writes) {
+        imported.apply(writes);
+      }
+
+      @Override
+      public void persist() {}
+
+      @Override
+      public void activate() {
+        state = imported;
+      }
+
+      @Override
+      public void abort() {}
+    };
+  }
+
+  @Override
+  public void close() {}
+
+  /** A map that is copied before a write while a snapshot or cursor reads it. */
+  private static final class State implements Snapshot {
+    final NavigableMap<byte[], byte[]> entries;
+    final AtomicInteger readerCount = new AtomicInteger();
+
+    State(NavigableMap<byte[], byte[]> entries) {
+      this.entries = entries;
+    }
+
+    void apply(List<Write> writes) {
+      for (Write write : writes) {
+        byte[] value = write.value();
+        if (value == null) {
+          entries.remove(write.key());
+        } else {
+          entries.put(write.key(), value);
+        }
+      }
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+      return entries.get(key);
+    }
+
+    @Override
+    public Cursor scan(KeyRange range, boolean descending) {
+      NavigableMap<byte[], byte[]> selected = range.selectFrom(entries);
+      Iterator<Map.Entry<byte[], byte[]>> iterator =
+          (descending ? selected.descendingMap() : selected).entrySet().iterator();
+      readerCount.incrementAndGet();
+      return new Cursor() {
+        private Map.@Nullable Entry<byte[], byte[]> current;
+
+        @Override
+        public boolean advance() {
+          current = iterator.hasNext() ? iterator.next() : null;
+          return current != null;
+        }
+
+        @Override
+        public byte[] getKey() {
+          return requireNonNull(current).getKey();
+        }
+
+        @Override
+        public byte[] getValue() {
+          return requireNonNull(current).getValue();
+        }
+
+        @Override
+        public void close() {
+          readerCount.decrementAndGet();
+        }
+      };
+    }
+
+    @Override
+    public void close() {
+      readerCount.decrementAndGet();
+    }
+  }
+}

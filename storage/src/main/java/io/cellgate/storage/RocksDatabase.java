@@ -1,0 +1,200 @@
+package io.cellgate.storage;
+
+import io.cellgate.core.shard.Cursor;
+import io.cellgate.core.shard.KeyRange;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Status;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/**
+ * One generation of a {@link RocksEngine}. It is reference-counted, because snapshots, cursors and
+ * a flush can outlive its replacement, and a call on a closed handle would crash the JVM.
+ */
+final class RocksDatabase {
+  private final Path path;
+  private final Options options;
+  private final RocksDB database;
+  private final Executor disposalExecutor;
+  private final WriteOptions blockingWrite = new WriteOptions().setDisableWAL(true);
+  private final WriteOptions nonBlockingWrite =
+      new WriteOptions().setDisableWAL(true).setNoSlowdown(true);
+  private final AtomicInteger referenceCount = new AtomicInteger(1);
+  private volatile boolean obsolete;
+
+  /** Opens the database with one reference, and takes ownership of {@code options}. */
+  RocksDatabase(Path path, Options options, Executor disposalExecutor) {
+    this.path = path;
+    this.options = options;
+    this.disposalExecutor = disposalExecutor;
+    try {
+      this.database = RocksDB.open(options, path.toString());
+    } catch (RocksDBException e) {
+      blockingWrite.close();
+      nonBlockingWrite.close();
+      options.close();
+      throw translate(e);
+    }
+  }
+
+  byte @Nullable [] get(byte[] key) {
+    try {
+      return database.get(key);
+    } catch (RocksDBException e) {
+      throw translate(e);
+    }
+  }
+
+  /** Returns a cursor that owns {@code readOptions} and holds a reference. */
+  Cursor scan(ReadOptions readOptions, KeyRange range, boolean descending) {
+    retain();
+    return new RocksCursor(this, readOptions, range, descending);
+  }
+
+  RocksIterator createIterator(ReadOptions readOptions) {
+    return database.newIterator(readOptions);
+  }
+
+  /** Returns false if RocksDB would stall, or is read-only until the disk has space again. */
+  boolean tryWrite(List<Write> writes, List<KeyRange> deletedRanges) {
+    try {
+      writeBatch(nonBlockingWrite, writes, deletedRanges);
+      return true;
+    } catch (RocksDBException e) {
+      Status status = e.getStatus();
+      if (status != null
+          && (status.getCode() == Status.Code.Incomplete
+              || status.getSubCode() == Status.SubCode.NoSpace)) {
+        return false;
+      }
+      throw translate(e);
+    }
+  }
+
+  void writeBlocking(List<Write> writes) {
+    try {
+      writeBatch(blockingWrite, writes, List.of());
+    } catch (RocksDBException e) {
+      throw translate(e);
+    }
+  }
+
+  private void writeBatch(
+      WriteOptions writeOptions, List<Write> writes, List<KeyRange> deletedRanges)
+      throws RocksDBException {
+    try (WriteBatch batch = new WriteBatch()) {
+      for (Write write : writes) {
+        if (write.value() == null) {
+          batch.delete(write.key());
+        } else {
+          batch.put(write.key(), write.value());
+        }
+      }
+      for (KeyRange range : deletedRanges) {
+        if (!range.isEmpty()) {
+          batch.deleteRange(range.start(), range.end());
+        }
+      }
+      database.write(writeOptions, batch);
+    }
+  }
+
+  void flush() {
+    try (FlushOptions flushOptions = new FlushOptions().setWaitForFlush(true)) {
+      database.flush(flushOptions);
+    } catch (RocksDBException e) {
+      throw translate(e);
+    }
+  }
+
+  Engine.Snapshot createSnapshot() {
+    retain();
+    org.rocksdb.Snapshot snapshot = database.getSnapshot();
+    ReadOptions readOptions = new ReadOptions().setSnapshot(snapshot);
+    return new Engine.Snapshot() {
+      private boolean closed;
+
+      @Override
+      public synchronized byte @Nullable [] get(byte[] key) {
+        requireOpen();
+        try {
+          return database.get(readOptions, key);
+        } catch (RocksDBException e) {
+          throw translate(e);
+        }
+      }
+
+      @Override
+      public synchronized Cursor scan(KeyRange range, boolean descending) {
+        requireOpen();
+        // Snapshots serve bulk scans, which must not evict the blocks of point reads.
+        return RocksDatabase.this.scan(
+            new ReadOptions().setSnapshot(snapshot).setFillCache(false), range, descending);
+      }
+
+      @Override
+      public synchronized void close() {
+        if (!closed) {
+          closed = true;
+          readOptions.close();
+          database.releaseSnapshot(snapshot);
+          release();
+        }
+      }
+
+      private void requireOpen() {
+        if (closed) {
+          throw new IllegalStateException("The snapshot of " + path + " is closed");
+        }
+      }
+    };
+  }
+
+  void retain() {
+    if (referenceCount.getAndUpdate(count -> count == 0 ? 0 : count + 1) == 0) {
+      throw new IllegalStateException(path + " is closed");
+    }
+  }
+
+  void release() {
+    if (referenceCount.decrementAndGet() == 0) {
+      disposalExecutor.execute(this::dispose);
+    }
+  }
+
+  /** Releases a reference, and deletes the files after the last one. */
+  void releaseAndDelete() {
+    obsolete = true;
+    release();
+  }
+
+  private void dispose() {
+    database.close();
+    blockingWrite.close();
+    nonBlockingWrite.close();
+    options.close();
+    if (obsolete) {
+      EngineDirectory.deleteTree(path);
+    }
+  }
+
+  RuntimeException translate(RocksDBException cause) {
+    String message = "RocksDB in " + path + ": " + cause.getMessage();
+    Status status = cause.getStatus();
+    return status != null && status.getCode() == Status.Code.Corruption
+        ? new EngineCorruptedException(message, cause)
+        : new UncheckedIOException(message, new IOException(cause));
+  }
+}

@@ -1,0 +1,64 @@
+package io.cellgate.storage;
+
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DataBlockIndexType;
+import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.Options;
+
+/** RocksDB settings for point reads in a process that may be one of a thousand on its machine. */
+final class RocksOptions {
+  private static final long MIN_WRITE_BUFFER_BYTES = 2L << 20;
+  private static final long MAX_WRITE_BUFFER_BYTES = 64L << 20;
+  private static final int BLOOM_BITS_PER_KEY = 10;
+
+  private RocksOptions() {}
+
+  /** Returns options whose write buffers, at most three, are each a quarter of the cache. */
+  static Options create(Cache cache, long cacheBytes) {
+    long writeBufferBytes =
+        Math.clamp(cacheBytes / 4, MIN_WRITE_BUFFER_BYTES, MAX_WRITE_BUFFER_BYTES);
+    Options options = new Options();
+    try (BloomFilter filter = new BloomFilter(BLOOM_BITS_PER_KEY)) {
+      // Partitioned indexes and filters live in the cache, so memory does not grow with the data.
+      options.setTableFormatConfig(
+          new BlockBasedTableConfig()
+              .setBlockCache(cache)
+              .setFilterPolicy(filter)
+              .setDataBlockIndexType(DataBlockIndexType.kDataBlockBinaryAndHash)
+              .setIndexType(IndexType.kTwoLevelIndexSearch)
+              .setPartitionFilters(true)
+              .setCacheIndexAndFilterBlocks(true)
+              .setCacheIndexAndFilterBlocksWithHighPriority(true)
+              .setPinTopLevelIndexAndFilter(true)
+              .setPinL0FilterAndIndexBlocksInCache(true));
+    }
+    return options
+        .setCompressionType(CompressionType.LZ4_COMPRESSION)
+        .setWriteBufferSize(writeBufferBytes)
+        .setMaxWriteBufferNumber(3)
+        .setArenaBlockSize(128 << 10)
+        .setMemtableWholeKeyFiltering(true)
+        .setMemtablePrefixBloomSizeRatio(0.02)
+        .setMaxBytesForLevelBase(4 * writeBufferBytes)
+        .setMaxBackgroundJobs(2)
+        .setMaxFileOpeningThreads(1)
+        .setStatsDumpPeriodSec(0)
+        .setStatsPersistPeriodSec(0)
+        .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+        .setMaxLogFileSize(1 << 20)
+        .setKeepLogFileNum(2)
+        .setMaxManifestFileSize(16 << 20)
+        // Preallocation would reserve megabytes of disk for each nearly empty file.
+        .setAllowFAllocate(false)
+        // Incremental write-back keeps a flush from delaying the replication log's fsync.
+        .setBytesPerSync(1 << 20)
+        // Closing a cursor on the event loop must not delete files.
+        .setAvoidUnnecessaryBlockingIO(true)
+        // The replication log holds whatever is not flushed.
+        .setAvoidFlushDuringShutdown(true);
+  }
+}

@@ -1,0 +1,123 @@
+package io.cellgate.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Closing does not flush, so a reopen finds what a crash would leave. */
+final class RocksEngineTest extends EngineContract {
+  @TempDir Path root;
+
+  @Override
+  Engine openEngine() {
+    return RocksEngine.open(root, 1 << 20);
+  }
+
+  @Test
+  void reopenKeepsFlushedBatchesOnly() {
+    put("a", "1");
+    engine.flush();
+    put("b", "2");
+    reopen();
+    assertThat(readAll(engine)).containsExactly("61=31");
+  }
+
+  @Test
+  void reopenBeforePersistKeepsOldState() throws IOException {
+    put("a", "1");
+    engine.flush();
+    Files.createFile(Files.createDirectory(root.resolve("generation-1")).resolve("000009.sst"));
+    reopen();
+    assertThat(readAll(engine)).containsExactly("61=31");
+    assertThat(root.resolve("generation-1")).doesNotExist();
+  }
+
+  @Test
+  void reopenAfterPersistOpensImport() {
+    put("a", "1");
+    engine.flush();
+    // The abort only releases the file lock, as the end of the process would.
+    persistImport("b", "2").abort();
+    reopen();
+    assertThat(readAll(engine)).containsExactly("62=32");
+    assertThat(root.resolve("generation-0")).doesNotExist();
+  }
+
+  @Test
+  void replacedGenerationIsDeleted() {
+    persistImport("b", "2").activate();
+    engine.close();
+    assertThat(root.resolve("generation-0")).doesNotExist();
+  }
+
+  @Test
+  void damagedBlockFailsReadsAndScans() throws IOException {
+    for (int index = 0; index < 1000; index++) {
+      put("key" + index, "value" + index);
+    }
+    engine.flush();
+    engine.close();
+    Path table = findFile(".sst");
+    byte[] bytes = Files.readAllBytes(table);
+    bytes[20] ^= 1;
+    Files.write(table, bytes);
+    engine = openEngine();
+
+    assertThatThrownBy(() -> engine.get(encode("key0")))
+        .isInstanceOf(EngineCorruptedException.class);
+    assertThatThrownBy(() -> readAll(engine)).isInstanceOf(EngineCorruptedException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".sst", "CURRENT", "MANIFEST"})
+  void missingFileFailsOpenUntilDestroyed(String namePart) throws IOException {
+    put("a", "1");
+    engine.flush();
+    engine.close();
+    Files.delete(findFile(namePart));
+    assertThatThrownBy(this::openEngine).isInstanceOf(EngineCorruptedException.class);
+
+    RocksEngine.destroy(root);
+    engine = openEngine();
+    assertThat(readAll(engine)).isEmpty();
+  }
+
+  @Test
+  void otherFormatVersionIsRejected() throws IOException {
+    engine.close();
+    Files.writeString(root.resolve("ACTIVE"), "cellgate-engine 2\n");
+    assertThatThrownBy(this::openEngine)
+        .isInstanceOf(IllegalStateException.class)
+        .hasMessageContaining("format version 2");
+  }
+
+  @Test
+  void secondOpenIsRejected() {
+    assertThatThrownBy(this::openEngine)
+        .isInstanceOf(UncheckedIOException.class)
+        .hasMessageContaining("LOCK");
+  }
+
+  private void reopen() {
+    engine.close();
+    engine = openEngine();
+  }
+
+  private Path findFile(String namePart) throws IOException {
+    try (Stream<Path> paths = Files.walk(root)) {
+      return paths
+          .filter(path -> path.getFileName().toString().contains(namePart))
+          .findFirst()
+          .orElseThrow();
+    }
+  }
+}
