@@ -1,0 +1,99 @@
+package io.cellgate.transport.netty;
+
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.transport.Service;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.util.NetUtil;
+import java.net.InetSocketAddress;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+
+/** A connection that this process opened. */
+final class ClientConnection extends NettyConnection {
+  /** Name look-ups block, and a slow DNS server must not stall an event loop. */
+  private static final Executor RESOLVER =
+      Executors.newFixedThreadPool(4, Thread.ofPlatform().name("resolver-", 0).daemon().factory());
+
+  private final String peerId;
+  private final Service service;
+  private final Handshake handshake;
+
+  ClientConnection(NettyNetwork network, String peerId, Service service, Handler handler) {
+    super(network, handler);
+    this.peerId = peerId;
+    this.service = service;
+    this.handshake = new Handshake(network.getMembership());
+  }
+
+  void start() {
+    Peer peer = network.getMembership().findPeer(peerId);
+    if (peer == null) {
+      abort("the topology has no such process");
+      return;
+    }
+    injectLink(peer);
+    if (NetUtil.isValidIpV4Address(peer.host()) || NetUtil.isValidIpV6Address(peer.host())) {
+      connect(peer, new InetSocketAddress(peer.host(), peer.port()));
+    } else {
+      RESOLVER.execute(() -> {
+        InetSocketAddress address = new InetSocketAddress(peer.host(), peer.port());
+        network.getLoop().execute(() -> connect(peer, address));
+      });
+    }
+  }
+
+  @Override
+  public String getPeerId() {
+    return peerId;
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    sendHandshakeFrame(handshake.createHello(peerId, service));
+  }
+
+  @Override
+  void onHandshakeFrame(ByteReader challenge) throws Handshake.RefusedException {
+    sendHandshakeFrame(handshake.answerChallenge(challenge));
+    completeHandshake();
+  }
+
+  private void connect(Peer peer, InetSocketAddress address) {
+    if (address.isUnresolved()) {
+      abort("host '" + peer.host() + "' does not resolve");
+    }
+    if (isClosed()) {
+      return;
+    }
+    var _ =
+        new Bootstrap()
+            .group(network.getLoop().getExecutor())
+            .channel(EventLoops.getChannelType())
+            .option(ChannelOption.WRITE_BUFFER_WATER_MARK, NettyNetwork.WATER_MARK)
+            .handler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    PeerTls tls = network.getMembership().tls();
+                    if (tls != null) {
+                      channel
+                          .pipeline()
+                          .addLast(
+                              tls.clientContext()
+                                  .newHandler(channel.alloc(), peer.host(), peer.port()));
+                    }
+                    channel.pipeline().addLast(ClientConnection.this);
+                  }
+                })
+            .connect(address)
+            .addListener(result -> {
+              if (!result.isSuccess()) {
+                onEndOfStream();
+              }
+            });
+  }
+}

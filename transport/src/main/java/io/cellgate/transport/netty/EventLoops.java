@@ -1,0 +1,75 @@
+package io.cellgate.transport.netty;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.ServerSocketChannel;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+
+/** The event loop threads of a process: epoll on Linux, NIO elsewhere. */
+public final class EventLoops implements AutoCloseable {
+  private final EventLoopGroup group;
+  private final ExecutorService blockingExecutor;
+  private final List<NettyEventLoop> loops = new ArrayList<>();
+
+  /**
+   * Starts {@code loopCount} daemon threads.
+   *
+   * @param onFatalError receives each exception that escapes a task or a connection handler
+   */
+  public EventLoops(String threadName, int loopCount, Consumer<Throwable> onFatalError) {
+    group =
+        new MultiThreadIoEventLoopGroup(
+            loopCount,
+            new DefaultThreadFactory(threadName, true),
+            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    // No queue: a log fsync must not wait behind an engine flush. Callers bound their own calls.
+    blockingExecutor =
+        Executors.newCachedThreadPool(
+            Thread.ofPlatform().name(threadName + "-blocking-", 0).daemon().factory());
+    for (EventExecutor executor : group) {
+      loops.add(
+          new NettyEventLoop(
+              (io.netty.channel.EventLoop) executor, blockingExecutor, onFatalError));
+    }
+  }
+
+  public static Class<? extends ServerSocketChannel> getServerChannelType() {
+    return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+  }
+
+  public static Class<? extends SocketChannel> getChannelType() {
+    return Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class;
+  }
+
+  public EventLoopGroup getGroup() {
+    return group;
+  }
+
+  public List<NettyEventLoop> getLoops() {
+    return Collections.unmodifiableList(loops);
+  }
+
+  /** Closes all channels and waits for the threads to end. */
+  @Override
+  public void close() {
+    group.shutdownGracefully(0, 5, SECONDS).syncUninterruptibly();
+    blockingExecutor.close();
+  }
+}

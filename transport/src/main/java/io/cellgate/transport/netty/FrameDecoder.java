@@ -1,0 +1,75 @@
+package io.cellgate.transport.netty;
+
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.transport.Message;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Splits a byte stream into frames: a big-endian 32-bit payload length, then the payload. The
+ * length {@link #KEEPALIVE} has no payload. Whole frames are read in place; only a frame that spans
+ * reads is copied.
+ */
+final class FrameDecoder {
+  static final int HEADER_BYTES = Integer.BYTES;
+  static final int KEEPALIVE = -1;
+
+  /** The consumer of frames. */
+  interface Receiver {
+    /** Returns the largest legal payload of the next frame. */
+    int getMaxFrameBytes();
+
+    void onFrame(ByteReader payload);
+
+    void onInvalidLength(int length);
+  }
+
+  private final Receiver receiver;
+  private @Nullable ByteWriter partialFrame;
+
+  FrameDecoder(Receiver receiver) {
+    this.receiver = receiver;
+  }
+
+  void decode(byte[] bytes, int length) {
+    ByteWriter pending = partialFrame;
+    ByteReader input =
+        pending == null
+            ? new ByteReader(bytes, 0, length)
+            : new ByteReader(pending.writeRaw(bytes, 0, length).getBuffer(), 0, pending.getSize());
+    int endOffset = input.getRemaining();
+    int frameOffset = 0;
+    while (input.getRemaining() >= HEADER_BYTES) {
+      int payloadLength = input.readInt();
+      if (payloadLength != KEEPALIVE) {
+        if (payloadLength < 0 || payloadLength > receiver.getMaxFrameBytes()) {
+          receiver.onInvalidLength(payloadLength);
+          return;
+        }
+        if (payloadLength > input.getRemaining()) {
+          break;
+        }
+        receiver.onFrame(
+            new ByteReader(input.getBuffer(), input.skip(payloadLength), payloadLength));
+      }
+      frameOffset = input.getOffset();
+    }
+    int remainingBytes = endOffset - frameOffset;
+    if (remainingBytes == 0) {
+      partialFrame = null;
+    } else if (pending == null || frameOffset > 0) {
+      partialFrame =
+          new ByteWriter(remainingBytes).writeRaw(input.getBuffer(), frameOffset, remainingBytes);
+    }
+  }
+
+  /** Appends {@code message} to {@code output} as one frame, and returns its payload length. */
+  static int writeFrame(Message message, ByteWriter output) {
+    int headerOffset = output.getSize();
+    message.writeTo(output.writeInt(0));
+    int payloadLength = output.getSize() - headerOffset - HEADER_BYTES;
+    ByteBuffer.wrap(output.getBuffer()).putInt(headerOffset, payloadLength);
+    return payloadLength;
+  }
+}

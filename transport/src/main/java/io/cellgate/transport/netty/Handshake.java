@@ -1,0 +1,128 @@
+package io.cellgate.transport.netty;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.transport.Message;
+import io.cellgate.transport.Service;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.security.SecureRandom;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+
+/**
+ * Mutual authentication by the cluster secret, which never crosses the network.
+ *
+ * <pre>
+ * client: hello      version, cluster id, client id, server id, service, nonce
+ * server: challenge  true, nonce, HMAC("server", hello, nonce);  or false, the reason for refusal
+ * client: proof      HMAC("client", hello, nonce), followed at once by its queued messages
+ * </pre>
+ */
+final class Handshake {
+  static final int MAX_FRAME_BYTES = 1024;
+
+  private static final int PROTOCOL_VERSION = 1;
+  private static final int NONCE_BYTES = 16;
+  private static final String MAC_ALGORITHM = "HmacSHA256";
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  /** The peer is refused. The message completes "the connection was closed because". */
+  static final class RefusedException extends Exception {
+    private static final long serialVersionUID = 1L;
+
+    RefusedException(String reason) {
+      super(reason, null, false, false);
+    }
+  }
+
+  /** The client's claims, which are unproven until {@link #verifyProof} returns. */
+  record Hello(String clientId, Service service) {}
+
+  private final Membership membership;
+  private final ByteWriter transcript = new ByteWriter();
+
+  Handshake(Membership membership) {
+    this.membership = membership;
+  }
+
+  Message createHello(String serverId, Service service) {
+    byte[] hello =
+        transcript
+            .writeInt(PROTOCOL_VERSION)
+            .writeLong(membership.clusterId())
+            .writeString(membership.localId())
+            .writeString(serverId)
+            .writeEnum(service)
+            .writeRaw(createNonce())
+            .toByteArray();
+    return writer -> writer.writeRaw(hello);
+  }
+
+  Hello readHello(ByteReader hello) throws RefusedException {
+    transcript.writeRaw(hello.getBuffer(), hello.getOffset(), hello.getRemaining());
+    int version = hello.readInt();
+    if (version != PROTOCOL_VERSION) {
+      throw new RefusedException(
+          "protocol version is " + version + ", expected " + PROTOCOL_VERSION);
+    }
+    if (hello.readLong() != membership.clusterId()) {
+      throw new RefusedException("the two ends have different cluster ids");
+    }
+    String clientId = hello.readString();
+    if (!hello.readString().equals(membership.localId())) {
+      throw new RefusedException("the address belongs to another process of this cluster");
+    }
+    return new Hello(clientId, hello.readEnum(Service.values()));
+  }
+
+  Message createChallenge() {
+    byte[] nonce = createNonce();
+    transcript.writeRaw(nonce);
+    return writer -> writer.writeBoolean(true).writeRaw(nonce).writeRaw(computeMac("server"));
+  }
+
+  static Message createRefusal(String reason) {
+    return writer -> writer.writeBoolean(false).writeString(reason);
+  }
+
+  /** Verifies the server's {@code challenge} and returns the client's proof. */
+  Message answerChallenge(ByteReader challenge) throws RefusedException {
+    if (!challenge.readBoolean()) {
+      throw new RefusedException(
+          "the peer refused it: " + challenge.readString().replaceAll("\\p{Cntrl}", "?"));
+    }
+    transcript.writeRaw(challenge.readRaw(NONCE_BYTES));
+    verifyMac("server", challenge);
+    return writer -> writer.writeRaw(computeMac("client"));
+  }
+
+  void verifyProof(ByteReader proof) throws RefusedException {
+    verifyMac("client", proof);
+  }
+
+  private void verifyMac(String role, ByteReader frame) throws RefusedException {
+    if (!MessageDigest.isEqual(computeMac(role), frame.readRaw(frame.getRemaining()))) {
+      throw new RefusedException("the two ends have different cluster secrets");
+    }
+  }
+
+  private byte[] computeMac(String role) {
+    try {
+      Mac mac = Mac.getInstance(MAC_ALGORITHM);
+      mac.init(new SecretKeySpec(membership.secret(), MAC_ALGORITHM));
+      mac.update(role.getBytes(UTF_8));
+      return mac.doFinal(transcript.toByteArray());
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException(MAC_ALGORITHM + " is unavailable", e);
+    }
+  }
+
+  private static byte[] createNonce() {
+    byte[] nonce = new byte[NONCE_BYTES];
+    RANDOM.nextBytes(nonce);
+    return nonce;
+  }
+}

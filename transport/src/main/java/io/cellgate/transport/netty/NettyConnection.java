@@ -1,0 +1,285 @@
+package io.cellgate.transport.netty;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.transport.Connection;
+import io.cellgate.transport.Message;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.io.IOException;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/** Framing, batching, keepalives and limits of one connection. Subclasses run the handshake. */
+abstract sealed class NettyConnection extends ChannelInboundHandlerAdapter
+    implements Connection, FrameDecoder.Receiver permits ClientConnection, ServerConnection {
+  /** Timeouts count ticks, so a pause of this process, however long, counts as one tick. */
+  static final long TICK_NANOS = MILLISECONDS.toNanos(250);
+
+  static final int WRITABLE_LIMIT_BYTES = 1 << 20;
+
+  private static final long SILENCE_TIMEOUT_TICKS = SILENCE_TIMEOUT_NANOS / TICK_NANOS;
+  private static final long HANDSHAKE_TIMEOUT_TICKS = 4 * SILENCE_TIMEOUT_TICKS;
+  private static final int KEEPALIVE_TICKS = 3;
+  private static final int MAX_QUEUED_BYTES = MAX_MESSAGE_BYTES + (32 << 20);
+  private static final int RETAINED_BUFFER_BYTES = 8 << 10;
+
+  final NettyNetwork network;
+
+  private final FrameDecoder decoder = new FrameDecoder(this);
+  private ByteWriter outbound = new ByteWriter();
+  private @Nullable Channel channel;
+  private @Nullable InjectedLink link;
+  private @Nullable Handler handler;
+  private boolean authenticated;
+  private boolean closed;
+  private boolean flushPending;
+  private int handshakeTicks;
+  private int ticksSinceReceive;
+  private int ticksSinceSend;
+
+  NettyConnection(NettyNetwork network, @Nullable Handler handler) {
+    this.network = network;
+    this.handler = handler;
+  }
+
+  /** Handles one frame that arrived before {@link #completeHandshake}. */
+  abstract void onHandshakeFrame(ByteReader frame) throws Handshake.RefusedException;
+
+  @Override
+  public final void send(Message message) {
+    if (closed) {
+      return;
+    }
+    int payloadLength = FrameDecoder.writeFrame(message, outbound);
+    if (payloadLength > MAX_MESSAGE_BYTES || outbound.getSize() > MAX_QUEUED_BYTES) {
+      abort("a message of " + payloadLength + " bytes exceeds the message or queue limit");
+    } else {
+      requestFlush();
+    }
+  }
+
+  @Override
+  public final boolean isWritable() {
+    return outbound.getSize() < WRITABLE_LIMIT_BYTES
+        && (channel == null || !authenticated || closed || channel.isWritable());
+  }
+
+  @Override
+  public final void close() {
+    flush();
+    if (closed) {
+      return;
+    }
+    closed = true;
+    outbound = new ByteWriter(0);
+    network.removeConnection(this);
+    if (link != null) {
+      link.discardDeliveries();
+    }
+    if (channel != null) {
+      var _ = channel.close();
+    }
+    network
+        .getLoop()
+        .execute(() -> {
+          if (handler != null) {
+            handler.onClose();
+          }
+        });
+  }
+
+  /** Closes without sending what is queued, and reports {@code reason}. */
+  final void abort(String reason) {
+    if (!closed) {
+      network.reportFailure(getPeerId(), reason);
+      outbound.truncate(0);
+      close();
+    }
+  }
+
+  final boolean isClosed() {
+    return closed;
+  }
+
+  final Channel getChannel() {
+    return requireNonNull(channel);
+  }
+
+  final void setHandler(Handler newHandler) {
+    handler = newHandler;
+  }
+
+  final void sendHandshakeFrame(Message message) {
+    ByteWriter frame = new ByteWriter();
+    FrameDecoder.writeFrame(message, frame);
+    writeToChannel(frame);
+  }
+
+  final void completeHandshake() {
+    authenticated = true;
+    requestFlush();
+  }
+
+  /** Applies the injected link to all that arrives from now on, if {@code peer} is remote. */
+  final void injectLink(Peer peer) {
+    Membership membership = network.getMembership();
+    InjectedLinks links = membership.links();
+    Peer local = membership.findPeer(membership.localId());
+    if (links.isEnabled() && local != null && !local.site().equals(peer.site())) {
+      link =
+          new InjectedLink(
+              network.getLoop(),
+              links.getOneWayDelayNanos(),
+              () -> links.isPartitioned(local.site(), peer.site()),
+              reading -> {
+                if (channel != null) {
+                  channel.config().setAutoRead(reading);
+                }
+              });
+    }
+  }
+
+  /** Closes after all that was received before the end of the stream has been delivered. */
+  final void onEndOfStream() {
+    if (link == null || closed) {
+      close();
+    } else {
+      link.addDelivery(0, this::close);
+    }
+  }
+
+  final void flush() {
+    flushPending = false;
+    if (authenticated && outbound.getSize() > 0) {
+      if (getChannel().isActive()
+          && getChannel().bytesBeforeWritable() + outbound.getSize() > MAX_QUEUED_BYTES) {
+        abort("more than " + MAX_QUEUED_BYTES + " bytes are queued for it");
+        return;
+      }
+      writeToChannel(outbound);
+      outbound.truncate(0);
+    }
+  }
+
+  final void onTick() {
+    if (++ticksSinceReceive > SILENCE_TIMEOUT_TICKS) {
+      abort("the peer was silent for " + SILENCE_TIMEOUT_NANOS / 1_000_000 + " ms");
+    } else if (!authenticated) {
+      if (++handshakeTicks > HANDSHAKE_TIMEOUT_TICKS) {
+        abort("the handshake timed out");
+      }
+    } else if (outbound.getSize() == 0) {
+      if (outbound.getBuffer().length > RETAINED_BUFFER_BYTES) {
+        outbound = new ByteWriter(RETAINED_BUFFER_BYTES);
+      }
+      if (++ticksSinceSend >= KEEPALIVE_TICKS) {
+        outbound.writeInt(FrameDecoder.KEEPALIVE);
+        requestFlush();
+      }
+    }
+  }
+
+  @Override
+  public final int getMaxFrameBytes() {
+    return authenticated ? MAX_MESSAGE_BYTES : Handshake.MAX_FRAME_BYTES;
+  }
+
+  @Override
+  public final void onFrame(ByteReader payload) {
+    if (closed) {
+      return;
+    }
+    if (authenticated) {
+      requireNonNull(handler).onMessage(payload);
+      return;
+    }
+    try {
+      onHandshakeFrame(payload);
+    } catch (Handshake.RefusedException e) {
+      abort(requireNonNull(e.getMessage()));
+    } catch (IndexOutOfBoundsException _) {
+      abort("its handshake is malformed");
+    }
+  }
+
+  @Override
+  public final void onInvalidLength(int length) {
+    abort("frame length " + length + " is invalid; check that both ends have the same TLS setting");
+  }
+
+  @Override
+  public final void handlerAdded(ChannelHandlerContext context) {
+    channel = context.channel();
+    if (closed) {
+      var _ = context.close();
+    }
+  }
+
+  @Override
+  public final void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf input = (ByteBuf) message;
+    try {
+      if (link != null && !closed) {
+        byte[] bytes = ByteBufUtil.getBytes(input);
+        link.addDelivery(bytes.length, () -> receiveBytes(bytes, bytes.length));
+        return;
+      }
+      byte[] readBuffer = network.getReadBuffer();
+      while (input.isReadable() && !closed) {
+        int length = Math.min(input.readableBytes(), readBuffer.length);
+        input.readBytes(readBuffer, 0, length);
+        receiveBytes(readBuffer, length);
+      }
+    } finally {
+      input.release();
+    }
+  }
+
+  @Override
+  public final void channelInactive(ChannelHandlerContext context) {
+    onEndOfStream();
+  }
+
+  @Override
+  public final void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+    if (error instanceof Error) {
+      network.getLoop().reportFatalError(error);
+    } else if (error instanceof IOException && !(error instanceof SSLException)) {
+      var _ = context.close();
+    } else {
+      abort("TLS failed: " + error.getMessage());
+    }
+  }
+
+  private void receiveBytes(byte[] bytes, int length) {
+    ticksSinceReceive = 0;
+    try {
+      decoder.decode(bytes, length);
+    } catch (Throwable error) {
+      network.getLoop().reportFatalError(error);
+      close();
+    }
+  }
+
+  private void requestFlush() {
+    if (!flushPending) {
+      flushPending = true;
+      network.requestFlush(this);
+    }
+  }
+
+  private void writeToChannel(ByteWriter frames) {
+    Channel target = getChannel();
+    ByteBuf buffer = target.alloc().ioBuffer(frames.getSize());
+    buffer.writeBytes(frames.getBuffer(), 0, frames.getSize());
+    var _ = target.writeAndFlush(buffer, target.voidPromise());
+    ticksSinceSend = 0;
+  }
+}

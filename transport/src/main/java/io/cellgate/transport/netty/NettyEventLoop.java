@@ -1,0 +1,93 @@
+package io.cellgate.transport.netty;
+
+import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.core.runtime.EventLoop;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** An {@link EventLoop} on a Netty thread. Work submitted after shutdown is dropped. */
+public final class NettyEventLoop implements EventLoop {
+  private final io.netty.channel.EventLoop executor;
+  private final Executor blockingExecutor;
+  private final Consumer<Throwable> onFatalError;
+  private final RandomGenerator random =
+      new SplittableRandom(UUID.randomUUID().getLeastSignificantBits());
+
+  NettyEventLoop(
+      io.netty.channel.EventLoop executor,
+      Executor blockingExecutor,
+      Consumer<Throwable> onFatalError) {
+    this.executor = executor;
+    this.blockingExecutor = blockingExecutor;
+    this.onFatalError = onFatalError;
+  }
+
+  /** Returns the Netty loop, for registering channels. */
+  public io.netty.channel.EventLoop getExecutor() {
+    return executor;
+  }
+
+  @Override
+  public long nanoTime() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    try {
+      executor.execute(guardTask(task));
+    } catch (RejectedExecutionException _) {
+      // The task queue is unbounded, so the loop has shut down.
+    }
+  }
+
+  @Override
+  public Cancellable schedule(long delayNanos, Runnable task) {
+    Future<?> timer = executor.schedule(guardTask(task), delayNanos, TimeUnit.NANOSECONDS);
+    return () -> timer.cancel(false);
+  }
+
+  @Override
+  public <T> void executeBlocking(Callable<T> work, Consumer<T> callback) {
+    blockingExecutor.execute(() -> {
+      try {
+        T result = work.call();
+        execute(() -> callback.accept(result));
+      } catch (Throwable error) {
+        reportFatalError(error);
+      }
+    });
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  /** Runs {@code task} on this loop and waits for its result. Not callable from the loop. */
+  public <T> T callAndWait(Callable<T> task) {
+    return executor.submit(task).syncUninterruptibly().getNow();
+  }
+
+  void reportFatalError(Throwable error) {
+    onFatalError.accept(error);
+  }
+
+  /** Netty would log the exception and continue, with protocol state partly updated. */
+  private Runnable guardTask(Runnable task) {
+    return () -> {
+      try {
+        task.run();
+      } catch (Throwable error) {
+        reportFatalError(error);
+      }
+    };
+  }
+}

@@ -1,0 +1,175 @@
+package io.cellgate.transport.netty;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.cellgate.transport.Connection;
+import io.cellgate.transport.Network;
+import io.cellgate.transport.Service;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.WriteBufferWaterMark;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.EnumMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A {@link Network} on TCP. A process has one per event loop, and binds the one whose loop serves
+ * inbound connections. Except for the constructor and {@link #bind}, calls are on that loop.
+ */
+public final class NettyNetwork implements Network {
+  static final WriteBufferWaterMark WATER_MARK =
+      new WriteBufferWaterMark(
+          NettyConnection.WRITABLE_LIMIT_BYTES / 2, NettyConnection.WRITABLE_LIMIT_BYTES);
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(NettyNetwork.class);
+  private static final int MAX_CONNECTION_COUNT = 16_384;
+  private static final int READ_BUFFER_BYTES = 64 << 10;
+  private static final long FAILURE_LOG_INTERVAL_NANOS = SECONDS.toNanos(1);
+
+  private final NettyEventLoop loop;
+  private final Membership membership;
+  private final Map<Service, Function<Connection, Connection.Handler>> acceptors =
+      new EnumMap<>(Service.class);
+  private final Set<NettyConnection> connections = new LinkedHashSet<>();
+  private final Queue<NettyConnection> unflushedConnections = new ArrayDeque<>();
+  private final Runnable flushTask = this::flushConnections;
+  private final byte[] readBuffer = new byte[READ_BUFFER_BYTES];
+  private BiConsumer<String, String> failureListener = this::logFailure;
+  private long nextFailureLogNanoTime;
+
+  public NettyNetwork(NettyEventLoop loop, Membership membership) {
+    this.loop = loop;
+    this.membership = membership;
+    this.nextFailureLogNanoTime = loop.nanoTime();
+    loop.schedule(NettyConnection.TICK_NANOS, this::runTick);
+  }
+
+  /** Accepts connections at {@code address} and returns its port. Not callable from the loop. */
+  public int bind(InetSocketAddress address) throws IOException {
+    ChannelFuture result =
+        new ServerBootstrap()
+            .group(loop.getExecutor())
+            .channel(EventLoops.getServerChannelType())
+            .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, WATER_MARK)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    acceptChannel(channel);
+                  }
+                })
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!result.isSuccess()) {
+      throw new IOException(
+          "cannot listen on "
+              + address.getHostString()
+              + ":"
+              + address.getPort()
+              + ": "
+              + result.cause(),
+          result.cause());
+    }
+    return ((InetSocketAddress) result.channel().localAddress()).getPort();
+  }
+
+  /** Passes the peer id and reason of each abnormal close to {@code listener}, not to the log. */
+  public void setFailureListener(BiConsumer<String, String> listener) {
+    failureListener = listener;
+  }
+
+  @Override
+  public void listen(Service service, Function<Connection, Connection.Handler> acceptor) {
+    acceptors.put(service, acceptor);
+  }
+
+  @Override
+  public Connection connect(String peerId, Service service, Connection.Handler handler) {
+    ClientConnection connection = new ClientConnection(this, peerId, service, handler);
+    connections.add(connection);
+    connection.start();
+    return connection;
+  }
+
+  NettyEventLoop getLoop() {
+    return loop;
+  }
+
+  Membership getMembership() {
+    return membership;
+  }
+
+  /** Returns the buffer that all of this loop's connections decode from, one at a time. */
+  byte[] getReadBuffer() {
+    return readBuffer;
+  }
+
+  @Nullable Function<Connection, Connection.Handler> findAcceptor(Service service) {
+    return acceptors.get(service);
+  }
+
+  void removeConnection(NettyConnection connection) {
+    connections.remove(connection);
+  }
+
+  void reportFailure(String peerId, String reason) {
+    failureListener.accept(peerId, reason);
+  }
+
+  /** Flushes {@code connection} after this iteration's I/O events, which may add to its batch. */
+  void requestFlush(NettyConnection connection) {
+    if (unflushedConnections.isEmpty()) {
+      loop.execute(flushTask);
+    }
+    unflushedConnections.add(connection);
+  }
+
+  private void flushConnections() {
+    while (!unflushedConnections.isEmpty()) {
+      unflushedConnections.remove().flush();
+    }
+  }
+
+  private void acceptChannel(Channel channel) {
+    if (connections.size() >= MAX_CONNECTION_COUNT) {
+      reportFailure(
+          String.valueOf(channel.remoteAddress()), MAX_CONNECTION_COUNT + " connections are open");
+      var _ = channel.close();
+      return;
+    }
+    PeerTls tls = membership.tls();
+    if (tls != null) {
+      channel.pipeline().addLast(tls.serverContext().newHandler(channel.alloc()));
+    }
+    ServerConnection connection = new ServerConnection(this);
+    connections.add(connection);
+    channel.pipeline().addLast(connection);
+  }
+
+  private void runTick() {
+    List.copyOf(connections).forEach(NettyConnection::onTick);
+    loop.schedule(NettyConnection.TICK_NANOS, this::runTick);
+  }
+
+  private void logFailure(String peerId, String reason) {
+    long now = loop.nanoTime();
+    if (now - nextFailureLogNanoTime >= 0) {
+      nextFailureLogNanoTime = now + FAILURE_LOG_INTERVAL_NANOS;
+      LOGGER.warn("Closed the connection with {} because {}", peerId, reason);
+    }
+  }
+}

@@ -1,0 +1,50 @@
+package io.cellgate.transport.netty;
+
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import java.nio.file.Path;
+import java.security.cert.X509Certificate;
+import javax.naming.InvalidNameException;
+import javax.naming.ldap.LdapName;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLPeerUnverifiedException;
+
+/**
+ * Mutual TLS between cluster processes. A certificate's common name is the host whose processes may
+ * use it, or {@link Membership#OPERATOR_ID}.
+ */
+public record PeerTls(SslContext clientContext, SslContext serverContext) {
+  private static final String PROTOCOL = "TLSv1.3";
+
+  /** Loads PEM files. */
+  public static PeerTls load(Path authorityFile, Path certificateFile, Path keyFile)
+      throws SSLException {
+    return new PeerTls(
+        SslContextBuilder.forClient()
+            .protocols(PROTOCOL)
+            .keyManager(certificateFile.toFile(), keyFile.toFile())
+            .trustManager(authorityFile.toFile())
+            .endpointIdentificationAlgorithm("HTTPS")
+            .build(),
+        SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile())
+            .protocols(PROTOCOL)
+            .trustManager(authorityFile.toFile())
+            .clientAuth(ClientAuth.REQUIRE)
+            .build());
+  }
+
+  /** Returns whether the verified peer certificate of {@code handler} has {@code commonName}. */
+  static boolean hasCommonName(SslHandler handler, String commonName) {
+    try {
+      X509Certificate certificate =
+          (X509Certificate) handler.engine().getSession().getPeerCertificates()[0];
+      return new LdapName(certificate.getSubjectX500Principal().getName())
+          .getRdns().stream()
+              .anyMatch(name -> name.getType().equals("CN") && name.getValue().equals(commonName));
+    } catch (SSLPeerUnverifiedException | InvalidNameException _) {
+      return false;
+    }
+  }
+}

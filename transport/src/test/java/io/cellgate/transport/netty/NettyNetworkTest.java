@@ -1,0 +1,212 @@
+package io.cellgate.transport.netty;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.transport.Connection;
+import io.cellgate.transport.Service;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class NettyNetworkTest {
+  private static final byte[] SECRET = "cluster secret".getBytes(UTF_8);
+  private static final String CLOSED = "<closed>";
+
+  private final BlockingQueue<Throwable> fatalErrors = new LinkedBlockingQueue<>();
+  private final BlockingQueue<String> clientEvents = new LinkedBlockingQueue<>();
+  private final BlockingQueue<String> serverEvents = new LinkedBlockingQueue<>();
+  private final BlockingQueue<String> failures = new LinkedBlockingQueue<>();
+  private final Map<String, Peer> peers = new ConcurrentHashMap<>();
+  private final InjectedLinks links = InjectedLinks.create(Duration.ofMillis(40));
+  private final EventLoops loops = new EventLoops("test", 1, fatalErrors::add);
+  private final NettyEventLoop loop = loops.getLoops().getFirst();
+
+  @BeforeEach
+  void startEchoServer() throws IOException {
+    NettyNetwork server = createNetwork(1, "server", SECRET);
+    server.listen(
+        Service.SHARD,
+        connection ->
+            createHandler(text -> {
+              serverEvents.add(
+                  connection.getPeerId() + ":" + text.substring(0, Math.min(20, text.length())));
+              if (text.equals("throw")) {
+                throw new IllegalStateException("violated invariant");
+              }
+              connection.send(writer -> writer.writeString(text));
+            }));
+    int port = server.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+    peers.put("server", new Peer("server", "a", "127.0.0.1", port));
+    peers.put("local", new Peer("local", "a", "127.0.0.1", 0));
+    peers.put("remote", new Peer("remote", "b", "127.0.0.1", 0));
+  }
+
+  @AfterEach
+  void stopLoops() {
+    loops.close();
+    assertThat(fatalErrors).isEmpty();
+  }
+
+  @Test
+  void deliversMessagesQueuedBeforeTheHandshakeInOrder() throws Exception {
+    List<String> messages = List.of("", "first", "x".repeat(20 << 20), "last");
+    for (String clientId : List.of("local", "remote")) {
+      connect(createNetwork(1, clientId, SECRET), messages.toArray(String[]::new));
+      for (String expected : messages) {
+        assertThat(clientEvents.take().equals(expected)).isTrue();
+      }
+      assertThat(serverEvents).contains(clientId + ":first");
+    }
+  }
+
+  @Test
+  void delaysTrafficBetweenSites() throws Exception {
+    Connection connection = connect(createNetwork(1, "remote", SECRET), "handshake");
+    clientEvents.take();
+    long startNanoTime = System.nanoTime();
+    send(connection, "timed");
+    assertThat(clientEvents.take()).isEqualTo("timed");
+    assertThat(System.nanoTime() - startNanoTime).isGreaterThanOrEqualTo(MILLISECONDS.toNanos(40));
+  }
+
+  @Test
+  void partitionStallsUntilSilenceTimeoutWhileIdleLocalConnectionStaysOpen() throws Exception {
+    Connection local = connect(createNetwork(1, "local", SECRET), "handshake");
+    clientEvents.take();
+    Connection remote = connect(createNetwork(1, "remote", SECRET), "handshake");
+    clientEvents.take();
+    links.setPartitionedSites(Set.of("b"));
+    send(remote, "lost");
+    assertThat(clientEvents.take()).isEqualTo(CLOSED);
+    assertThat(failures.take()).contains("silent for 2000 ms");
+    assertThat(serverEvents).doesNotContain("remote:lost");
+    send(local, "open");
+    assertThat(clientEvents.take()).isEqualTo("open");
+  }
+
+  @Test
+  void healedPartitionDeliversHeldMessages() throws Exception {
+    links.setPartitionedSites(Set.of("b"));
+    connect(createNetwork(1, "remote", SECRET), "held");
+    assertThat(clientEvents.poll(200, MILLISECONDS)).isNull();
+    links.setPartitionedSites(Set.of());
+    assertThat(clientEvents.take()).isEqualTo("held");
+  }
+
+  @Test
+  void pauseOfThisProcessIsNotPeerSilence() throws Exception {
+    Connection connection = connect(createNetwork(1, "local", SECRET), "handshake");
+    clientEvents.take();
+    loop.callAndWait(() -> {
+      Thread.sleep(Duration.ofNanos(Connection.SILENCE_TIMEOUT_NANOS).plusMillis(500));
+      return 0;
+    });
+    send(connection, "open");
+    assertThat(clientEvents.take()).isEqualTo("open");
+  }
+
+  @Test
+  void refusesWrongSecretClusterAndId() throws Exception {
+    assertRefused(createNetwork(1, "local", "other".getBytes(UTF_8)), "different cluster secrets");
+    assertRefused(createNetwork(2, "local", SECRET), "different cluster ids");
+    assertRefused(createNetwork(1, "unknown", SECRET), "not in the server's topology");
+  }
+
+  @Test
+  void malformedHandshakeClosesOnlyItsConnection() throws Exception {
+    for (byte[] bytes : List.of("GET / HTTP/1.1\r\n".getBytes(UTF_8), new byte[] {0, 0, 0, 1, 7})) {
+      try (Socket socket =
+          new Socket(InetAddress.getLoopbackAddress(), peers.get("server").port())) {
+        socket.getOutputStream().write(bytes);
+        assertThat(socket.getInputStream().read()).isEqualTo(-1);
+      }
+    }
+    connect(createNetwork(1, "local", SECRET), "open");
+    assertThat(clientEvents.take()).isEqualTo("open");
+  }
+
+  @Test
+  void closesConnectionWhoseQueueExceedsTheLimit() throws Exception {
+    Connection connection = connect(createNetwork(1, "local", SECRET));
+    byte[] payload = new byte[1 << 20];
+    boolean writable =
+        loop.callAndWait(() -> {
+          connection.send(writer -> writer.writeRaw(payload));
+          boolean result = connection.isWritable();
+          for (int index = 0; index < 200; index++) {
+            connection.send(writer -> writer.writeRaw(payload));
+          }
+          return result;
+        });
+    assertThat(writable).isFalse();
+    assertThat(clientEvents.take()).isEqualTo(CLOSED);
+    assertThat(failures.take()).contains("queue limit");
+  }
+
+  @Test
+  void exceptionInHandlerOrTaskIsFatal() throws Exception {
+    connect(createNetwork(1, "local", SECRET), "throw");
+    assertThat(fatalErrors.take()).hasMessage("violated invariant");
+    loop.schedule(1, () -> List.of().iterator().remove());
+    assertThat(fatalErrors.take()).isInstanceOf(UnsupportedOperationException.class);
+  }
+
+  private void assertRefused(NettyNetwork network, String expectedReason)
+      throws InterruptedException {
+    connect(network, "refused");
+    assertThat(clientEvents.take()).isEqualTo(CLOSED);
+    assertThat(failures.take()).contains(expectedReason);
+    assertThat(serverEvents).noneMatch(event -> event.endsWith("refused"));
+  }
+
+  private NettyNetwork createNetwork(long clusterId, String id, byte[] secret) {
+    return new NettyNetwork(loop, new Membership(clusterId, id, peers::get, secret, null, links));
+  }
+
+  private Connection connect(NettyNetwork network, String... messages) {
+    return loop.callAndWait(() -> {
+      network.setFailureListener((_, reason) -> failures.add(reason));
+      Connection connection =
+          network.connect("server", Service.SHARD, createHandler(clientEvents::add));
+      for (String text : messages) {
+        connection.send(writer -> writer.writeString(text));
+      }
+      return connection;
+    });
+  }
+
+  private void send(Connection connection, String text) {
+    loop.execute(() -> connection.send(writer -> writer.writeString(text)));
+  }
+
+  private static Connection.Handler createHandler(Consumer<String> onEvent) {
+    return new Connection.Handler() {
+      @Override
+      public void onMessage(ByteReader message) {
+        onEvent.accept(message.readString());
+      }
+
+      @Override
+      public void onClose() {
+        onEvent.accept(CLOSED);
+      }
+    };
+  }
+}
