@@ -1,0 +1,56 @@
+package io.cellgate.mysql;
+
+import static io.cellgate.mysql.WireFormat.writeLengthEncoded;
+
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+
+/**
+ * Describes a result column to the client.
+ *
+ * @param table the table's alias; empty, like the original names, for an expression
+ * @param length the maximum length in bytes
+ */
+public record ColumnDefinition(
+    String database,
+    String table,
+    String originalTable,
+    String name,
+    String originalName,
+    int collationId,
+    long length,
+    FieldType type,
+    int flags,
+    int decimals) {
+  public static final int NOT_NULL_FLAG = 1;
+  public static final int PRIMARY_KEY_FLAG = 1 << 1;
+  public static final int BLOB_FLAG = 1 << 4;
+  public static final int UNSIGNED_FLAG = 1 << 5;
+  public static final int BINARY_FLAG = 1 << 7;
+  public static final int ENUM_FLAG = 1 << 8;
+  public static final int AUTO_INCREMENT_FLAG = 1 << 9;
+
+  public static final int BINARY_COLLATION_ID = 63;
+
+  /** utf8mb4_general_ci, which both MySQL's and MariaDB's clients know. */
+  public static final int TEXT_COLLATION_ID = 45;
+
+  private static final int FIXED_FIELDS_LENGTH = 12;
+  private static final int MAX_NAME_LENGTH = 256;
+
+  void writeTo(ByteBuf output) {
+    writeLengthEncoded(output, "def");
+    for (String identifier : List.of(database, table, originalTable, name, originalName)) {
+      writeLengthEncoded(
+          output, identifier.substring(0, Math.min(identifier.length(), MAX_NAME_LENGTH)));
+    }
+    output
+        .writeByte(FIXED_FIELDS_LENGTH)
+        .writeShortLE(collationId)
+        .writeIntLE((int) Math.min(length, 0xFFFFFFFFL))
+        .writeByte(type.getCode())
+        .writeShortLE(flags)
+        .writeByte(decimals)
+        .writeShortLE(0);
+  }
+}

@@ -1,0 +1,121 @@
+package io.cellgate.mysql;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.runtime.Callback;
+
+/** Decodes the commands of an authenticated connection and passes them to its handler. */
+final class CommandDispatcher {
+  private static final int QUIT = 0x01;
+  private static final int INIT_DB = 0x02;
+  private static final int QUERY = 0x03;
+  private static final int FIELD_LIST = 0x04;
+  private static final int STATISTICS = 0x09;
+  private static final int PROCESS_KILL = 0x0C;
+  private static final int PING = 0x0E;
+  private static final int CHANGE_USER = 0x11;
+  private static final int STMT_PREPARE = 0x16;
+  private static final int STMT_EXECUTE = 0x17;
+  private static final int STMT_SEND_LONG_DATA = 0x18;
+  private static final int STMT_CLOSE = 0x19;
+  private static final int STMT_RESET = 0x1A;
+  private static final int SET_OPTION = 0x1B;
+  private static final int RESET_CONNECTION = 0x1F;
+
+  /** Cursor flags and iteration count. Without a cursor, clients read the whole result. */
+  private static final int EXECUTE_OPTIONS_LENGTH = 5;
+
+  private final MysqlConnection connection;
+  private final ResponseWriter responses;
+  private final StatementTable statements;
+
+  CommandDispatcher(MysqlConnection connection, ResponseWriter responses, ServerSettings settings) {
+    this.connection = connection;
+    this.responses = responses;
+    this.statements = new StatementTable(settings);
+  }
+
+  void dispatch(byte[] payload) {
+    CommandHandler handler = connection.getHandler();
+    PayloadReader reader = new PayloadReader(payload);
+    int command = reader.readByte();
+    responses.setBinary(command == STMT_EXECUTE);
+    switch (command) {
+      case QUERY -> handler.executeQuery(payload, 1);
+      case STMT_EXECUTE -> executeStatement(reader);
+      case STMT_PREPARE -> prepareStatement(payload);
+      case STMT_SEND_LONG_DATA -> appendLongData(reader);
+      case STMT_CLOSE -> {
+        statements.removeStatement(readStatementId(reader));
+        connection.finishCommand();
+      }
+      case STMT_RESET -> {
+        statements.getBinding(readStatementId(reader)).clearLongData();
+        responses.writeOk();
+      }
+      case PING -> responses.writeOk();
+      case QUIT -> connection.close();
+      case INIT_DB -> handler.useDatabase(new String(reader.readRemaining(), UTF_8));
+      case FIELD_LIST -> handler.listFields(reader.readTerminatedString());
+      case STATISTICS -> responses.writeText(handler.getStatistics());
+      case PROCESS_KILL -> handler.killConnection(reader.readInteger(Integer.BYTES));
+      case SET_OPTION -> {
+        connection.setMultiStatements(reader.readInteger(Short.BYTES) == 0);
+        responses.endResultSet();
+      }
+      case RESET_CONNECTION -> {
+        statements.clear();
+        handler.resetSession();
+      }
+      case CHANGE_USER -> {
+        statements.clear();
+        connection.changeUser(reader);
+      }
+      default -> throw ProtocolError.UNKNOWN_COMMAND.toException("Unknown command " + command);
+    }
+  }
+
+  void closeStatements() {
+    statements.clear();
+  }
+
+  private void prepareStatement(byte[] payload) {
+    Callback<PreparedStatement> callback =
+        Callback.of(statement -> addStatement(statement, payload.length), responses::writeError);
+    connection.getHandler().prepareStatement(payload, 1, callback);
+  }
+
+  private void addStatement(PreparedStatement statement, int textLength) {
+    if (connection.isClosed()) {
+      return;
+    }
+    int id;
+    try {
+      id = statements.addStatement(statement, textLength);
+    } catch (DatabaseException e) {
+      responses.writeError(e);
+      return;
+    }
+    responses.writePrepareResult(id, statement);
+  }
+
+  private void executeStatement(PayloadReader reader) {
+    StatementBinding binding = statements.getBinding(readStatementId(reader));
+    reader.skip(EXECUTE_OPTIONS_LENGTH);
+    binding.getStatement().execute(binding.readParameters(reader));
+  }
+
+  private void appendLongData(PayloadReader reader) {
+    StatementBinding binding = statements.findBinding(readStatementId(reader));
+    int parameterIndex = (int) reader.readInteger(Short.BYTES);
+    if (binding != null) {
+      binding.appendLongData(parameterIndex, reader.readRemaining());
+    }
+    connection.finishCommand();
+  }
+
+  private static int readStatementId(PayloadReader reader) {
+    return (int) reader.readInteger(Integer.BYTES);
+  }
+}

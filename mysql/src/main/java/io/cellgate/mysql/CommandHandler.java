@@ -1,0 +1,51 @@
+package io.cellgate.mysql;
+
+import io.cellgate.core.auth.PasswordHash;
+import io.cellgate.core.runtime.Callback;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * The session behind one connection, called on the connection's event loop, one command at a time.
+ * A method without a result or callback answers through {@link ResponseWriter}, at once or later. A
+ * {@link DatabaseException} that a method throws is sent as its response.
+ */
+public interface CommandHandler {
+  /** Reports whether the account {@code user} exists and its hash satisfies {@code isMatch}. */
+  void verifyPassword(String user, Predicate<PasswordHash> isMatch, Callback<Boolean> callback);
+
+  /**
+   * Starts a fresh session for {@code user}, whose password was verified, and answers OK.
+   *
+   * @param database empty for none
+   */
+  void logIn(String user, String database);
+
+  /** Runs the statements in {@code payload} from {@code offset}. The handler may keep the array. */
+  void executeQuery(byte[] payload, int offset);
+
+  void prepareStatement(byte[] payload, int offset, Callback<PreparedStatement> callback);
+
+  void useDatabase(String database);
+
+  void listFields(String table);
+
+  void killConnection(long connectionId);
+
+  /** Rolls back and restores the state after login. */
+  void resetSession();
+
+  String getStatistics();
+
+  /** Returns the {@link StatusFlags} for the result that is being written. */
+  int getStatusFlags();
+
+  /** Returns the changes since the last call. Called only if the client can receive them. */
+  List<StateChange> takeStateChanges();
+
+  /** Called when {@link MysqlConnection#isWritable} has become true again. */
+  void resumeOutput();
+
+  /** Called once when the connection has closed, even in the middle of a command. */
+  void close();
+}

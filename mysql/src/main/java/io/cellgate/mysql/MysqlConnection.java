@@ -1,0 +1,298 @@
+package io.cellgate.mysql;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.runtime.Cancellable;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.net.SocketAddress;
+import java.time.Duration;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The server side of one client connection. It runs one command at a time, and buffers pipelined
+ * ones up to a limit. All methods run on the channel's event loop.
+ */
+// Failures of channel operations close the channel, which channelInactive handles.
+@SuppressWarnings("FutureReturnValueIgnored")
+public final class MysqlConnection extends ChannelInboundHandlerAdapter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MysqlConnection.class);
+  private static final int MAX_PIPELINED_BYTES = 64 * 1024;
+
+  private final Channel channel;
+  private final int id;
+  private final ServerSettings settings;
+  private final PacketSequence sequence = new PacketSequence();
+  private final PacketDecoder decoder;
+  private final PacketWriter packets;
+  private final ResponseWriter responses;
+  private final Authenticator authenticator;
+  private final CommandDispatcher dispatcher;
+  private @Nullable CommandHandler handler;
+  private ByteBuf input = Unpooled.EMPTY_BUFFER;
+  private int capabilities;
+  private boolean isAuthenticated;
+  private boolean isCommandRunning;
+  private boolean isProcessingInput;
+  private boolean isClosed;
+  private Cancellable loginTimeout = Cancellable.NONE;
+  private Cancellable writeTimeout = Cancellable.NONE;
+
+  public MysqlConnection(Channel channel, int id, ServerSettings settings) {
+    this.channel = channel;
+    this.id = id;
+    this.settings = settings;
+    this.decoder = new PacketDecoder(settings.memoryBudget(), sequence);
+    this.packets = new PacketWriter(channel, sequence);
+    this.responses = new ResponseWriter(this, packets);
+    this.authenticator = new Authenticator(this, packets, settings);
+    this.dispatcher = new CommandDispatcher(this, responses, settings);
+  }
+
+  /** Joins the channel's pipeline and greets the client. */
+  public void start(CommandHandler commandHandler) {
+    handler = commandHandler;
+    channel.pipeline().addLast(this);
+    loginTimeout = scheduleClose(settings.loginTimeout());
+    authenticator.writeGreeting(id);
+    packets.flush();
+  }
+
+  public int getId() {
+    return id;
+  }
+
+  public SocketAddress getClientAddress() {
+    return channel.remoteAddress();
+  }
+
+  public ResponseWriter getResponses() {
+    return responses;
+  }
+
+  public boolean allowsMultiStatements() {
+    return hasCapability(Capabilities.MULTI_STATEMENTS);
+  }
+
+  /** Returns whether the client asked for matched rows instead of changed rows. */
+  public boolean reportsFoundRows() {
+    return hasCapability(Capabilities.FOUND_ROWS);
+  }
+
+  /** Returns false while the handler should wait for {@link CommandHandler#resumeOutput}. */
+  public boolean isWritable() {
+    return channel.isWritable();
+  }
+
+  public boolean isClosed() {
+    return isClosed;
+  }
+
+  /** Sends {@code error} and closes. Before {@link #start}, it takes the greeting's place. */
+  public void closeWithError(DatabaseException error) {
+    if (!isClosed) {
+      responses.writeErrorPacket(error);
+      packets.flush();
+      isClosed = true;
+      channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+      writeTimeout.cancel();
+      writeTimeout = scheduleClose(settings.writeTimeout());
+      channel.closeFuture().addListener(_ -> writeTimeout.cancel());
+    }
+  }
+
+  public void close() {
+    isClosed = true;
+    packets.flush();
+    channel.close();
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf bytes = (ByteBuf) message;
+    if (isClosed) {
+      bytes.release();
+      return;
+    }
+    input = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(channel.alloc(), input, bytes);
+    processInput();
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (isClosed) {
+      return;
+    }
+    writeTimeout.cancel();
+    if (channel.isWritable()) {
+      // The event can fire inside a write, where the handler must not be entered again.
+      channel.eventLoop().execute(this::resumeOutput);
+    } else {
+      writeTimeout = scheduleClose(settings.writeTimeout());
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    isClosed = true;
+    loginTimeout.cancel();
+    writeTimeout.cancel();
+    takeInput().release();
+    decoder.releaseMemory();
+    dispatcher.closeStatements();
+    getHandler().close();
+    packets.flush();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (cause instanceof IOException || cause instanceof DecoderException) {
+      LOGGER.debug("Connection {} failed", id, cause);
+    } else {
+      LOGGER.error("Closing connection {} after an internal error", id, cause);
+    }
+    isClosed = true;
+    channel.close();
+  }
+
+  CommandHandler getHandler() {
+    return requireNonNull(handler);
+  }
+
+  boolean hasCapability(int flag) {
+    return Capabilities.contains(capabilities, flag);
+  }
+
+  void setCapabilities(int capabilities) {
+    this.capabilities = capabilities;
+  }
+
+  void setMultiStatements(boolean isAllowed) {
+    capabilities &= ~Capabilities.MULTI_STATEMENTS;
+    capabilities |= isAllowed ? Capabilities.MULTI_STATEMENTS : 0;
+  }
+
+  /** Passes the bytes after the TLS request through TLS too, so that none count as encrypted. */
+  void startTls(SslContext tls) {
+    channel.pipeline().addFirst(tls.newHandler(channel.alloc()));
+    channel.pipeline().fireChannelRead(takeInput());
+    awaitPayload();
+  }
+
+  void changeUser(PayloadReader reader) {
+    isAuthenticated = false;
+    loginTimeout = scheduleClose(settings.loginTimeout());
+    authenticator.authenticate(HandshakeResponse.readChangeUser(reader, capabilities));
+  }
+
+  /** Continues the current exchange with the client's next payload. */
+  void awaitPayload() {
+    isCommandRunning = false;
+    processInput();
+  }
+
+  /** Ends a command after its response. The first such response is the OK of a login. */
+  void finishCommand() {
+    if (!isAuthenticated) {
+      isAuthenticated = true;
+      loginTimeout.cancel();
+    }
+    sequence.reset();
+    decoder.releaseMemory();
+    awaitPayload();
+  }
+
+  void finishFailedCommand() {
+    if (isAuthenticated) {
+      finishCommand();
+    } else {
+      close();
+    }
+  }
+
+  private void resumeOutput() {
+    if (!isClosed) {
+      getHandler().resumeOutput();
+      processInput();
+    }
+  }
+
+  private void processInput() {
+    if (isProcessingInput) {
+      return;
+    }
+    isProcessingInput = true;
+    try {
+      runBufferedCommands();
+    } catch (DatabaseException e) {
+      closeWithError(e);
+    } catch (RuntimeException e) {
+      channel.pipeline().fireExceptionCaught(e);
+    } finally {
+      isProcessingInput = false;
+    }
+    packets.flush();
+    if (input.isReadable()) {
+      input.discardSomeReadBytes();
+    } else {
+      takeInput().release();
+    }
+    // Reading continues during a command, so that a disconnect interrupts it.
+    boolean hasRoom = input.readableBytes() < MAX_PIPELINED_BYTES;
+    if (hasRoom != channel.config().isAutoRead()) {
+      channel.config().setAutoRead(hasRoom);
+    }
+  }
+
+  private void runBufferedCommands() {
+    while (!isCommandRunning && !isClosed && input.isReadable() && channel.isWritable()) {
+      int maxBytes =
+          isAuthenticated ? settings.maxPacketBytes() : PacketDecoder.SMALL_PAYLOAD_BYTES;
+      byte[] payload = decoder.readPayload(input, maxBytes);
+      if (payload == null) {
+        return;
+      }
+      isCommandRunning = true;
+      if (isAuthenticated) {
+        runCommand(payload);
+      } else {
+        authenticator.handlePayload(new PayloadReader(payload));
+      }
+    }
+  }
+
+  private void runCommand(byte[] payload) {
+    try {
+      dispatcher.dispatch(payload);
+    } catch (DatabaseException e) {
+      if (e.hasCode(ProtocolError.MALFORMED_PACKET)) {
+        throw e;
+      }
+      responses.writeError(e);
+    }
+  }
+
+  private ByteBuf takeInput() {
+    ByteBuf result = input;
+    input = Unpooled.EMPTY_BUFFER;
+    return result;
+  }
+
+  private Cancellable scheduleClose(Duration delay) {
+    Future<?> task = channel.eventLoop().schedule(this::close, delay.toMillis(), MILLISECONDS);
+    return () -> task.cancel(false);
+  }
+}

@@ -1,0 +1,101 @@
+package io.cellgate.mysql;
+
+import static io.cellgate.mysql.PacketDecoder.HEADER_LENGTH;
+import static io.cellgate.mysql.PacketDecoder.MAX_PACKET_LENGTH;
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import org.jspecify.annotations.Nullable;
+
+/** Frames payloads into one buffer, so that a short response is one write system call. */
+final class PacketWriter {
+  private static final int INITIAL_BUFFER_BYTES = 512;
+  private static final int FLUSH_THRESHOLD_BYTES = 32 * 1024;
+
+  private final Channel channel;
+  private final PacketSequence sequence;
+
+  /** Null between responses, so that an idle connection holds no buffer. */
+  private @Nullable ByteBuf buffer;
+
+  /** The index in {@link #buffer} after the last complete packet. */
+  private int completeLength;
+
+  PacketWriter(Channel channel, PacketSequence sequence) {
+    this.channel = channel;
+    this.sequence = sequence;
+  }
+
+  /**
+   * Returns the buffer to which the caller appends a payload before {@link #endPacket}. A payload
+   * that was begun and not ended is discarded.
+   */
+  ByteBuf beginPacket() {
+    return getBuffer().writeIntLE(0);
+  }
+
+  void endPacket() {
+    ByteBuf output = requireNonNull(buffer);
+    int payloadLength = output.writerIndex() - completeLength - HEADER_LENGTH;
+    if (payloadLength < MAX_PACKET_LENGTH) {
+      output.setIntLE(completeLength, createHeader(payloadLength));
+      completeLength = output.writerIndex();
+      if (completeLength >= FLUSH_THRESHOLD_BYTES) {
+        flush();
+      }
+    } else {
+      sendSplitPayload(output, payloadLength);
+    }
+  }
+
+  /** Appends complete packets, each shorter than the maximum, and sets their sequence ids. */
+  void writePackets(byte[] packets) {
+    ByteBuf output = getBuffer().writeBytes(packets);
+    while (completeLength < output.writerIndex()) {
+      output.setByte(completeLength + HEADER_LENGTH - 1, sequence.takeId());
+      completeLength += HEADER_LENGTH + output.getUnsignedMediumLE(completeLength);
+    }
+  }
+
+  void flush() {
+    if (buffer != null) {
+      send(takeBuffer(buffer.writerIndex(completeLength)));
+    }
+  }
+
+  private ByteBuf getBuffer() {
+    if (buffer == null) {
+      buffer = channel.alloc().ioBuffer(INITIAL_BUFFER_BYTES);
+    }
+    return buffer.writerIndex(completeLength);
+  }
+
+  private ByteBuf takeBuffer(ByteBuf output) {
+    buffer = null;
+    completeLength = 0;
+    return output;
+  }
+
+  private void sendSplitPayload(ByteBuf output, int payloadLength) {
+    int previousLength = completeLength;
+    send(takeBuffer(output).readRetainedSlice(previousLength));
+    output.skipBytes(HEADER_LENGTH);
+    for (int remaining = payloadLength; remaining >= 0; remaining -= MAX_PACKET_LENGTH) {
+      int length = Math.min(remaining, MAX_PACKET_LENGTH);
+      send(channel.alloc().ioBuffer(HEADER_LENGTH).writeIntLE(createHeader(length)));
+      send(output.readRetainedSlice(length));
+    }
+    output.release();
+  }
+
+  private int createHeader(int length) {
+    return length | sequence.takeId() << 24;
+  }
+
+  // A failed write reaches the connection's exception handler through the void promise.
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void send(ByteBuf output) {
+    channel.writeAndFlush(output, channel.voidPromise());
+  }
+}

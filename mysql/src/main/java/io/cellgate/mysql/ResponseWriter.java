@@ -1,0 +1,172 @@
+package io.cellgate.mysql;
+
+import static io.cellgate.mysql.WireFormat.writeLengthEncoded;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.cellgate.core.error.DatabaseException;
+import io.netty.buffer.ByteBuf;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * Writes the results of a connection's current command. The command ends with an error, or with a
+ * result whose status lacks {@link StatusFlags#MORE_RESULTS}. The next command can start inside the
+ * call that ends it, so that call comes last.
+ */
+public final class ResponseWriter {
+  private static final int OK_HEADER = 0x00;
+  private static final int EOF_HEADER = 0xFE;
+  private static final int ERROR_HEADER = 0xFF;
+
+  /** MySQL's C library cuts messages at 512 bytes. */
+  private static final int MAX_MESSAGE_LENGTH = 512;
+
+  private static final ColumnDefinition PARAMETER =
+      new ColumnDefinition(
+          "", "", "", "?", "", ColumnDefinition.BINARY_COLLATION_ID, 0, FieldType.VAR_STRING, 0, 0);
+
+  private final MysqlConnection connection;
+  private final PacketWriter packets;
+  private boolean isBinary;
+
+  ResponseWriter(MysqlConnection connection, PacketWriter packets) {
+    this.connection = connection;
+    this.packets = packets;
+  }
+
+  public void writeOk() {
+    writeOk(0, 0);
+  }
+
+  public void writeOk(long affectedRows, long lastInsertId) {
+    endResult(writeOkPacket(OK_HEADER, affectedRows, lastInsertId));
+  }
+
+  /** Ends the command with {@code error}, also in the middle of a result set. */
+  public void writeError(DatabaseException error) {
+    writeErrorPacket(error);
+    connection.finishFailedCommand();
+  }
+
+  public void beginResultSet(ResultColumns columns) {
+    writeLengthEncoded(packets.beginPacket(), columns.getCount());
+    packets.endPacket();
+    writeColumns(columns);
+  }
+
+  /** Writes a row that is given in the format of the text protocol. */
+  public void writeRow(ResultColumns columns, byte[] row, int offset, int length) {
+    ByteBuf output = packets.beginPacket();
+    if (isBinary) {
+      BinaryRowEncoder.writeRow(output, columns, row, offset);
+    } else {
+      output.writeBytes(row, offset, length);
+    }
+    packets.endPacket();
+  }
+
+  public void endResultSet() {
+    endResult(
+        connection.hasCapability(Capabilities.DEPRECATE_EOF)
+            ? writeOkPacket(EOF_HEADER, 0, 0)
+            : writeEofPacket());
+  }
+
+  /** Answers COM_FIELD_LIST. */
+  public void writeFieldList(List<ColumnDefinition> columns) {
+    for (ColumnDefinition column : columns) {
+      ByteBuf output = packets.beginPacket();
+      column.writeTo(output);
+      output.writeByte(WireFormat.NULL_MARKER);
+      packets.endPacket();
+    }
+    endResultSet();
+  }
+
+  /** Selects the row format for the current command. */
+  void setBinary(boolean isBinary) {
+    this.isBinary = isBinary;
+  }
+
+  void writePrepareResult(int statementId, PreparedStatement statement) {
+    int parameterCount = statement.getParameterCount();
+    ResultColumns columns = statement.getColumns();
+    packets
+        .beginPacket()
+        .writeByte(OK_HEADER)
+        .writeIntLE(statementId)
+        .writeShortLE(columns.getCount())
+        .writeShortLE(parameterCount)
+        .writeZero(3);
+    packets.endPacket();
+    if (parameterCount > 0) {
+      writeColumns(new ResultColumns(Collections.nCopies(parameterCount, PARAMETER)));
+    }
+    if (columns.getCount() > 0) {
+      writeColumns(columns);
+    }
+    connection.finishCommand();
+  }
+
+  void writeText(String text) {
+    packets.beginPacket().writeCharSequence(text, UTF_8);
+    packets.endPacket();
+    connection.finishCommand();
+  }
+
+  void writeErrorPacket(DatabaseException error) {
+    String message = error.getMessage();
+    String text =
+        "#"
+            + error.getSqlState()
+            + message.substring(0, Math.min(message.length(), MAX_MESSAGE_LENGTH));
+    packets
+        .beginPacket()
+        .writeByte(ERROR_HEADER)
+        .writeShortLE(error.getCode())
+        .writeCharSequence(text, UTF_8);
+    packets.endPacket();
+  }
+
+  private void writeColumns(ResultColumns columns) {
+    packets.writePackets(columns.getPackets());
+    if (!connection.hasCapability(Capabilities.DEPRECATE_EOF)) {
+      writeEofPacket();
+    }
+  }
+
+  /** Returns the status flags that it wrote. */
+  private int writeOkPacket(int header, long affectedRows, long lastInsertId) {
+    CommandHandler handler = connection.getHandler();
+    List<StateChange> changes =
+        connection.hasCapability(Capabilities.SESSION_TRACK)
+            ? handler.takeStateChanges()
+            : List.of();
+    int status =
+        handler.getStatusFlags() | (changes.isEmpty() ? 0 : StatusFlags.SESSION_STATE_CHANGED);
+    ByteBuf output = packets.beginPacket().writeByte(header);
+    writeLengthEncoded(output, affectedRows);
+    writeLengthEncoded(output, lastInsertId);
+    output.writeShortLE(status).writeShortLE(0);
+    if (!changes.isEmpty()) {
+      writeLengthEncoded(output, "");
+      StateChange.writeAll(output, changes);
+    }
+    packets.endPacket();
+    return status;
+  }
+
+  /** Returns the status flags that it wrote. */
+  private int writeEofPacket() {
+    int status = connection.getHandler().getStatusFlags();
+    packets.beginPacket().writeByte(EOF_HEADER).writeShortLE(0).writeShortLE(status);
+    packets.endPacket();
+    return status;
+  }
+
+  private void endResult(int status) {
+    if ((status & StatusFlags.MORE_RESULTS) == 0) {
+      connection.finishCommand();
+    }
+  }
+}

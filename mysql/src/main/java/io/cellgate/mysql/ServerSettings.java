@@ -1,0 +1,22 @@
+package io.cellgate.mysql;
+
+import io.netty.handler.ssl.SslContext;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What all connections of a server have in common.
+ *
+ * @param tls null if the server does not offer TLS
+ * @param maxPreparedStatements the limit for one connection
+ * @param writeTimeout how long a client may leave a response unread
+ */
+public record ServerSettings(
+    String serverVersion,
+    @Nullable SslContext tls,
+    boolean requireTls,
+    int maxPacketBytes,
+    int maxPreparedStatements,
+    Duration loginTimeout,
+    Duration writeTimeout,
+    MemoryBudget memoryBudget) {}

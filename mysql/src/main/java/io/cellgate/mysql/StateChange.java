@@ -1,0 +1,47 @@
+package io.cellgate.mysql;
+
+import static io.cellgate.mysql.WireFormat.writeLengthEncoded;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.List;
+
+/** One encoded entry of the session state that an OK packet reports. Immutable. */
+public final class StateChange {
+  private static final int VARIABLE_TYPE = 0;
+  private static final int DATABASE_TYPE = 1;
+
+  private final byte[] entry;
+
+  private StateChange(int type, String... fields) {
+    ByteBuf data = Unpooled.buffer();
+    for (String field : fields) {
+      writeLengthEncoded(data, field);
+    }
+    ByteBuf output = Unpooled.buffer().writeByte(type);
+    writeLengthEncoded(output, ByteBufUtil.getBytes(data));
+    entry = ByteBufUtil.getBytes(output);
+    data.release();
+    output.release();
+  }
+
+  public static StateChange ofVariable(String name, String value) {
+    return new StateChange(VARIABLE_TYPE, name, value);
+  }
+
+  public static StateChange ofDatabase(String name) {
+    return new StateChange(DATABASE_TYPE, name);
+  }
+
+  static void writeAll(ByteBuf output, List<StateChange> changes) {
+    int length = 0;
+    for (StateChange change : changes) {
+      length += change.entry.length;
+    }
+    writeLengthEncoded(output, length);
+    for (StateChange change : changes) {
+      output.writeBytes(change.entry);
+    }
+  }
+}

@@ -1,0 +1,108 @@
+package io.cellgate.mysql;
+
+import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.error.DatabaseException;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The parameter types and long data that a client has sent for one prepared statement. */
+final class StatementBinding {
+  private static final int UNSIGNED_FLAG = 0x80;
+
+  private final PreparedStatement statement;
+  private final ServerSettings settings;
+
+  /** Two bytes per parameter: type and flags. Clients send them only when they change. */
+  private byte @Nullable [] types;
+
+  private @Nullable Map<Integer, ByteWriter> longData;
+  private long longDataBytes;
+
+  /** COM_STMT_SEND_LONG_DATA has no response, so its error waits for the next execution. */
+  private @Nullable DatabaseException longDataError;
+
+  StatementBinding(PreparedStatement statement, ServerSettings settings) {
+    this.statement = statement;
+    this.settings = settings;
+  }
+
+  PreparedStatement getStatement() {
+    return statement;
+  }
+
+  void appendLongData(int parameterIndex, byte[] data) {
+    if (longDataError != null) {
+      return;
+    }
+    try {
+      if (parameterIndex >= statement.getParameterCount()) {
+        throw ProtocolError.WRONG_ARGUMENTS.toException(
+            "Long data was sent for parameter " + parameterIndex + ", which does not exist");
+      }
+      if (longDataBytes + data.length > settings.maxPacketBytes()) {
+        throw ProtocolError.PACKET_TOO_LARGE.toException(
+            "Long data exceeds 'max_allowed_packet' (" + settings.maxPacketBytes() + " bytes)");
+      }
+      settings.memoryBudget().reserve(data.length);
+    } catch (DatabaseException e) {
+      clearLongData();
+      longDataError = e;
+      return;
+    }
+    longDataBytes += data.length;
+    if (longData == null) {
+      longData = new HashMap<>();
+    }
+    longData.computeIfAbsent(parameterIndex, _ -> new ByteWriter()).writeRaw(data);
+  }
+
+  void clearLongData() {
+    if (longData != null) {
+      settings.memoryBudget().release(longDataBytes);
+      longDataBytes = 0;
+      longData = null;
+    }
+    longDataError = null;
+  }
+
+  /** Reads the parameter block of COM_STMT_EXECUTE, and consumes the long data. */
+  @Nullable Object[] readParameters(PayloadReader reader) {
+    try {
+      @Nullable Object[] values = new Object[statement.getParameterCount()];
+      if (values.length > 0) {
+        readValues(reader, values);
+      } else if (longDataError != null) {
+        throw longDataError;
+      }
+      return values;
+    } finally {
+      clearLongData();
+    }
+  }
+
+  private void readValues(PayloadReader reader, @Nullable Object[] values) {
+    int nullBitmapOffset = reader.skip(Math.ceilDiv(values.length, Byte.SIZE));
+    if (reader.readByte() != 0) {
+      types = reader.readBytes(2L * values.length);
+    }
+    if (longDataError != null) {
+      throw longDataError;
+    }
+    for (int index = 0; index < values.length; index++) {
+      ByteWriter data = longData == null ? null : longData.get(index);
+      if (data == null && reader.isBitSet(nullBitmapOffset, index)) {
+        continue;
+      }
+      if (types == null) {
+        throw PayloadReader.createError("the first execution has no parameter types");
+      }
+      FieldType type = FieldType.getByCode(types[2 * index] & 0xFF);
+      values[index] =
+          data == null
+              ? ParameterDecoder.readValue(
+                  reader, type, (types[2 * index + 1] & UNSIGNED_FLAG) != 0)
+              : ParameterDecoder.convertBytes(data.toByteArray(), type);
+    }
+  }
+}

@@ -1,0 +1,72 @@
+package io.cellgate.mysql;
+
+import io.netty.util.collection.IntObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The prepared statements of one connection, by id. */
+final class StatementTable {
+  private static final int MAX_PARAMETER_COUNT = 0xFFFF;
+
+  /** An estimate of the memory of a parsed statement, per byte of its text. */
+  private static final int BYTES_PER_TEXT_BYTE = 16;
+
+  private record Entry(StatementBinding binding, long reservedBytes) {}
+
+  private final ServerSettings settings;
+  private final IntObjectHashMap<Entry> entries = new IntObjectHashMap<>(2);
+  private int lastId;
+
+  StatementTable(ServerSettings settings) {
+    this.settings = settings;
+  }
+
+  /** Returns the id of the added {@code statement}, or throws if it exceeds a limit. */
+  int addStatement(PreparedStatement statement, int textLength) {
+    if (entries.size() >= settings.maxPreparedStatements()) {
+      throw ProtocolError.TOO_MANY_PREPARED_STATEMENTS.toException(
+          "Connection has max_prepared_stmt_count (" + entries.size() + ") prepared statements");
+    }
+    if (statement.getParameterCount() > MAX_PARAMETER_COUNT) {
+      throw ProtocolError.TOO_MANY_PARAMETERS.toException(
+          "Prepared statement has more than " + MAX_PARAMETER_COUNT + " placeholders");
+    }
+    long reservedBytes = (long) BYTES_PER_TEXT_BYTE * textLength;
+    settings.memoryBudget().reserve(reservedBytes);
+    do {
+      lastId++;
+    } while (lastId == 0 || entries.containsKey(lastId));
+    entries.put(lastId, new Entry(new StatementBinding(statement, settings), reservedBytes));
+    return lastId;
+  }
+
+  @Nullable StatementBinding findBinding(int id) {
+    Entry entry = entries.get(id);
+    return entry == null ? null : entry.binding();
+  }
+
+  StatementBinding getBinding(int id) {
+    StatementBinding binding = findBinding(id);
+    if (binding == null) {
+      throw ProtocolError.UNKNOWN_STATEMENT.toException(
+          "Unknown prepared statement id " + Integer.toUnsignedString(id));
+    }
+    return binding;
+  }
+
+  void removeStatement(int id) {
+    Entry entry = entries.remove(id);
+    if (entry != null) {
+      releaseMemory(entry);
+    }
+  }
+
+  void clear() {
+    entries.values().forEach(this::releaseMemory);
+    entries.clear();
+  }
+
+  private void releaseMemory(Entry entry) {
+    entry.binding().clearLongData();
+    settings.memoryBudget().release(entry.reservedBytes());
+  }
+}

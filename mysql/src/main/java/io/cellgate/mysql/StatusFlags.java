@@ -1,0 +1,15 @@
+package io.cellgate.mysql;
+
+/** The server status flags of OK and EOF packets. */
+public final class StatusFlags {
+  public static final int IN_TRANSACTION = 1;
+  public static final int AUTOCOMMIT = 1 << 1;
+
+  /** Another statement of the same command follows this result. */
+  public static final int MORE_RESULTS = 1 << 3;
+
+  public static final int IN_READ_ONLY_TRANSACTION = 1 << 13;
+  static final int SESSION_STATE_CHANGED = 1 << 14;
+
+  private StatusFlags() {}
+}

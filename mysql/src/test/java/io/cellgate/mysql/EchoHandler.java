@@ -1,0 +1,118 @@
+package io.cellgate.mysql;
+
+import io.cellgate.core.auth.PasswordHash;
+import io.cellgate.core.runtime.Callback;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Answers a query with its own bytes as the only row, and records prepared parameters. */
+final class EchoHandler implements CommandHandler {
+  static final String PASSWORD = "secret";
+  private static final ResultColumns COLUMNS =
+      new ResultColumns(
+          List.of(new ColumnDefinition("", "", "", "c", "", 63, 0, FieldType.BLOB, 0, 0)));
+
+  final List<Runnable> delayedResponses = new ArrayList<>();
+  boolean delaysResponses;
+  List<StateChange> stateChanges = List.of();
+  Object[] lastParameters;
+  int closeCount;
+  private final ResponseWriter responses;
+
+  EchoHandler(ResponseWriter responses) {
+    this.responses = responses;
+  }
+
+  @Override
+  public void verifyPassword(
+      String user, Predicate<PasswordHash> isMatch, Callback<Boolean> callback) {
+    callback.onSuccess(isMatch.test(PasswordHash.parse(PasswordHash.compute(PASSWORD).encode())));
+  }
+
+  @Override
+  public void logIn(String user, String database) {
+    responses.writeOk();
+  }
+
+  @Override
+  public void executeQuery(byte[] payload, int offset) {
+    Runnable response =
+        () -> {
+          responses.beginResultSet(COLUMNS);
+          responses.writeRow(COLUMNS, payload, offset, payload.length - offset);
+          responses.endResultSet();
+        };
+    if (delaysResponses) {
+      delayedResponses.add(response);
+    } else {
+      response.run();
+    }
+  }
+
+  /** Prepares a statement with one parameter per byte of text. */
+  @Override
+  public void prepareStatement(byte[] payload, int offset, Callback<PreparedStatement> callback) {
+    callback.onSuccess(
+        new PreparedStatement() {
+          @Override
+          public int getParameterCount() {
+            return payload.length - offset;
+          }
+
+          @Override
+          public ResultColumns getColumns() {
+            return ResultColumns.NONE;
+          }
+
+          @Override
+          public void execute(Object[] parameters) {
+            lastParameters = parameters;
+            responses.writeOk();
+          }
+        });
+  }
+
+  @Override
+  public void useDatabase(String database) {
+    responses.writeOk();
+  }
+
+  @Override
+  public void listFields(String table) {
+    responses.writeFieldList(List.of());
+  }
+
+  @Override
+  public void killConnection(long connectionId) {
+    responses.writeOk();
+  }
+
+  @Override
+  public void resetSession() {
+    responses.writeOk();
+  }
+
+  @Override
+  public String getStatistics() {
+    return "Uptime: 1";
+  }
+
+  @Override
+  public int getStatusFlags() {
+    return StatusFlags.AUTOCOMMIT;
+  }
+
+  @Override
+  public List<StateChange> takeStateChanges() {
+    return stateChanges;
+  }
+
+  @Override
+  public void resumeOutput() {}
+
+  @Override
+  public void close() {
+    closeCount++;
+  }
+}
