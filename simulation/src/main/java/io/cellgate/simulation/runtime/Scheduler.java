@@ -1,0 +1,142 @@
+package io.cellgate.simulation.runtime;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.cellgate.core.runtime.Cancellable;
+import java.util.Locale;
+import java.util.PriorityQueue;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Simulated real time: one thread runs all events, ordered by time and then by creation. */
+public final class Scheduler {
+  /** More events than this at one instant mean that some task reschedules itself forever. */
+  private static final int MAX_EVENTS_PER_INSTANT = 1_000_000;
+
+  private final PriorityQueue<Event> events = new PriorityQueue<>();
+  private final @Nullable Consumer<String> traceOutput;
+  private long now;
+  private long nextSequence;
+  private long eventCount;
+  private int instantEventCount;
+  private long digest;
+  private boolean stalling;
+
+  /** Creates a scheduler that passes a line per message and fault to {@code traceOutput}. */
+  public Scheduler(@Nullable Consumer<String> traceOutput) {
+    this.traceOutput = traceOutput;
+  }
+
+  /** Returns the nanoseconds since the start of the run. No simulated process can read this. */
+  public long getTime() {
+    return now;
+  }
+
+  public long getEventCount() {
+    return eventCount;
+  }
+
+  /** Returns a hash of every event's time and every message so far. Replays have the same one. */
+  public long getDigest() {
+    return digest;
+  }
+
+  void addToDigest(long value) {
+    digest = Long.rotateLeft(digest ^ value, 23) * 0x9E3779B97F4A7C15L;
+  }
+
+  public boolean isTracing() {
+    return traceOutput != null;
+  }
+
+  public void trace(String line) {
+    if (traceOutput != null) {
+      traceOutput.accept(formatTime(now) + " " + line);
+    }
+  }
+
+  public static String formatTime(long nanos) {
+    return String.format(Locale.ROOT, "%.6fs", nanos / 1e9);
+  }
+
+  public Cancellable schedule(long delayNanos, Runnable task) {
+    Event event =
+        new Event(now + Math.clamp(delayNanos, 0, Long.MAX_VALUE / 2), nextSequence++, task);
+    events.add(event);
+    return event;
+  }
+
+  public void runFor(long durationNanos) {
+    long deadline = now + durationNanos;
+    for (Event event = events.peek();
+        event != null && event.time <= deadline;
+        event = events.peek()) {
+      events.remove();
+      Runnable task = event.task;
+      if (task != null) {
+        advanceTo(event.time);
+        task.run();
+      }
+    }
+    now = Math.max(now, deadline);
+  }
+
+  /** Runs until {@code condition} holds, polling it every 100 ms, and returns whether it did. */
+  public boolean runUntil(BooleanSupplier condition, long timeoutNanos) {
+    long deadline = now + timeoutNanos;
+    while (!condition.getAsBoolean()) {
+      if (now >= deadline) {
+        return false;
+      }
+      runFor(MILLISECONDS.toNanos(100));
+    }
+    return true;
+  }
+
+  /** Returns whether an event is suspended in {@link #stall}. Only one can be. */
+  public boolean isStalling() {
+    return stalling;
+  }
+
+  /** Suspends the running event, with its stack, while later events run. */
+  void stall(long durationNanos) {
+    stalling = true;
+    runFor(durationNanos);
+    stalling = false;
+  }
+
+  private void advanceTo(long time) {
+    instantEventCount = time == now ? instantEventCount + 1 : 0;
+    if (instantEventCount > MAX_EVENTS_PER_INSTANT) {
+      throw new InvariantViolation("Liveness", "events keep running while time does not advance");
+    }
+    now = time;
+    eventCount++;
+    addToDigest(time);
+  }
+
+  private static final class Event implements Comparable<Event>, Cancellable {
+    final long time;
+    final long sequence;
+    @Nullable Runnable task;
+
+    Event(long time, long sequence, Runnable task) {
+      this.time = time;
+      this.sequence = sequence;
+      this.task = task;
+    }
+
+    @Override
+    public int compareTo(Event other) {
+      return time != other.time
+          ? Long.compare(time, other.time)
+          : Long.compare(sequence, other.sequence);
+    }
+
+    @Override
+    public void cancel() {
+      task = null;
+    }
+  }
+}

@@ -1,0 +1,219 @@
+package io.cellgate.simulation.runtime;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.transport.Connection;
+import io.cellgate.transport.Message;
+import io.cellgate.transport.Service;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One end of a connection. Its packets, in order: an open, the messages, and a close. */
+final class SimulatedConnection implements Connection {
+  final Machine localMachine;
+  final Machine remoteMachine;
+  private final SimulatedNetwork network;
+  private final Scheduler scheduler;
+  private final SimulatedConnection peer;
+
+  /** The packets that reached this end's side of a partition. */
+  private final ArrayDeque<Runnable> heldPackets = new ArrayDeque<>(0);
+
+  /** Null at the accepting end until the open arrives. */
+  private @Nullable SimulatedProcess process;
+
+  private @Nullable Handler handler;
+  private boolean closed;
+  private long lastArrivalTime;
+  private long lastHeardTime;
+  private long bytesInFlight;
+
+  private SimulatedConnection(
+      SimulatedNetwork network, Machine local, Machine remote, @Nullable SimulatedConnection peer) {
+    this.network = network;
+    this.scheduler = network.scheduler;
+    this.localMachine = local;
+    this.remoteMachine = remote;
+    this.lastHeardTime = scheduler.getTime();
+    this.peer = peer != null ? peer : new SimulatedConnection(network, remote, local, this);
+    network.register(this);
+  }
+
+  static Connection connect(
+      SimulatedNetwork network,
+      SimulatedProcess process,
+      Machine remote,
+      Service service,
+      Handler handler) {
+    SimulatedConnection client =
+        new SimulatedConnection(network, process.getMachine(), remote, null);
+    client.process = process;
+    client.handler = handler;
+    // The handshake takes a round trip.
+    client.lastArrivalTime =
+        network.scheduler.getTime() + 2 * network.drawLatency(process.getMachine(), remote);
+    client.transmit(() -> client.peer.accept(service));
+    return client;
+  }
+
+  @Override
+  public String getPeerId() {
+    return remoteMachine.getId();
+  }
+
+  @Override
+  public void send(Message message) {
+    SimulatedProcess sender = requireNonNull(process);
+    sender.requireAlive();
+    if (closed) {
+      return;
+    }
+    ByteWriter writer = new ByteWriter(128);
+    message.writeTo(writer);
+    if (scheduler.isTracing()) {
+      scheduler.trace(localMachine.getId() + " > " + remoteMachine.getId() + " " + message);
+    }
+    long duplicateDelay = network.drawDuplicateDelay(message);
+    if (duplicateDelay >= 0) {
+      byte[] copy = writer.toByteArray();
+      scheduler.schedule(duplicateDelay, () -> transmitMessage(copy, copy.length));
+    }
+    transmitMessage(writer.getBuffer(), writer.getSize());
+    network.notifySend(sender, remoteMachine, message);
+  }
+
+  @Override
+  public boolean isWritable() {
+    return !closed && bytesInFlight < network.options.writableBytes();
+  }
+
+  @Override
+  public void close() {
+    if (!closed) {
+      transmit(peer::receiveClose);
+      closed = true;
+      requireNonNull(process).execute(this::notifyClose);
+    }
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  /** Closes this end as a failure does. A paused process first reads what it has buffered. */
+  void reset() {
+    if (process == null) {
+      refuse();
+    } else if (!closed) {
+      SimulatedProcess owner = process;
+      scheduler.schedule(0, () -> owner.deliver(this::close));
+    }
+  }
+
+  /** The kernel closes a dead process's connections, unless the machine lost power. */
+  void handleExit(SimulatedProcess exited) {
+    if (exited.equals(process)) {
+      refuse();
+    }
+  }
+
+  /** Retransmits after a partition, and applies the silence timeout. */
+  void poll() {
+    if (!network.isBlocked(remoteMachine, localMachine)) {
+      if (!heldPackets.isEmpty()) {
+        scheduler.schedule(0, this::releaseHeldPackets);
+      }
+      if (!peer.closed && peer.process != null && peer.process.isRunning()) {
+        lastHeardTime = scheduler.getTime();
+      }
+    }
+    if (scheduler.getTime() - lastHeardTime >= SILENCE_TIMEOUT_NANOS) {
+      lastHeardTime = scheduler.getTime();
+      reset();
+    }
+  }
+
+  private void releaseHeldPackets() {
+    while (!heldPackets.isEmpty()) {
+      heldPackets.remove().run();
+    }
+  }
+
+  private void refuse() {
+    if (localMachine.isPowered()) {
+      transmit(peer::receiveClose);
+    }
+    closed = true;
+  }
+
+  private void transmitMessage(byte[] bytes, int length) {
+    scheduler.addToDigest(Arrays.hashCode(bytes));
+    bytesInFlight += length;
+    transmit(() -> peer.receiveMessage(bytes, length));
+  }
+
+  private void transmit(Runnable packet) {
+    if (closed) {
+      return;
+    }
+    long now = scheduler.getTime();
+    lastArrivalTime =
+        Math.max(lastArrivalTime, now + network.drawLatency(localMachine, remoteMachine));
+    scheduler.schedule(lastArrivalTime - now, () -> peer.arrive(packet));
+  }
+
+  private void arrive(Runnable packet) {
+    if (heldPackets.isEmpty() && !network.isBlocked(remoteMachine, localMachine)) {
+      packet.run();
+    } else if (!closed) {
+      heldPackets.add(packet);
+    }
+  }
+
+  private void accept(Service service) {
+    SimulatedProcess owner = localMachine.getProcess();
+    Function<Connection, Handler> acceptor =
+        owner == null ? null : network.findAcceptor(owner, service);
+    if (closed || owner == null || acceptor == null) {
+      refuse();
+      return;
+    }
+    process = owner;
+    owner.deliver(() -> handler = acceptor.apply(this));
+  }
+
+  private void receiveMessage(byte[] bytes, int length) {
+    if (closed) {
+      return;
+    }
+    requireNonNull(process)
+        .deliver(() -> {
+          peer.bytesInFlight -= length;
+          if (!closed) {
+            requireNonNull(handler).onMessage(new ByteReader(bytes, 0, length));
+            // A handler that kept the buffer reads garbage, as it would in production.
+            Arrays.fill(bytes, (byte) 0xDB);
+          }
+        });
+  }
+
+  private void receiveClose() {
+    if (!closed) {
+      requireNonNull(process)
+          .deliver(() -> {
+            if (!closed) {
+              closed = true;
+              notifyClose();
+            }
+          });
+    }
+  }
+
+  private void notifyClose() {
+    requireNonNull(handler).onClose();
+  }
+}

@@ -1,0 +1,149 @@
+package io.cellgate.simulation.runtime;
+
+import io.cellgate.core.shard.Cursor;
+import io.cellgate.core.shard.KeyRange;
+import io.cellgate.storage.Engine;
+import io.cellgate.storage.MemoryEngine;
+import io.cellgate.storage.Write;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What an {@link Engine} has on disk. A restart keeps a random prefix of the unflushed batches. */
+public final class SimulatedEngineFiles {
+  /** Includes the node's own keys, which start with 0xFF. */
+  private static final KeyRange ALL_KEYS = new KeyRange(new byte[0], new byte[] {-1, -1, -1});
+
+  private record Batch(List<Write> writes, List<KeyRange> deletedRanges) {}
+
+  private final List<Batch> unflushedBatches = new ArrayList<>();
+  private MemoryEngine durable = new MemoryEngine();
+  private boolean full;
+  private boolean stalled;
+
+  /** Opens the engine, as {@code process} does at its start. */
+  public Engine open(SimulatedProcess process) {
+    flushPrefix(process.getRandom().nextInt(unflushedBatches.size() + 1));
+    return new OpenEngine(process);
+  }
+
+  public void setFull(boolean full) {
+    this.full = full;
+  }
+
+  /** Makes writes fail as they do while compaction is behind. */
+  public void setStalled(boolean stalled) {
+    this.stalled = stalled;
+  }
+
+  public SimulatedEngineFiles createBackup() {
+    SimulatedEngineFiles backup = new SimulatedEngineFiles();
+    backup.durable = copyEngine(durable);
+    return backup;
+  }
+
+  private void flushPrefix(int batchCount) {
+    for (Batch batch : unflushedBatches.subList(0, batchCount)) {
+      durable.tryWrite(batch.writes(), batch.deletedRanges());
+    }
+    unflushedBatches.clear();
+  }
+
+  private static MemoryEngine copyEngine(Engine source) {
+    List<Write> writes = new ArrayList<>();
+    try (Cursor cursor = source.scan(ALL_KEYS, false)) {
+      while (cursor.advance()) {
+        writes.add(new Write(cursor.getKey(), cursor.getValue()));
+      }
+    }
+    MemoryEngine copy = new MemoryEngine();
+    copy.tryWrite(writes, List.of());
+    return copy;
+  }
+
+  private final class OpenEngine implements Engine {
+    private final SimulatedProcess process;
+    private MemoryEngine current = copyEngine(durable);
+
+    /** True from an import's persist to its activation, when writes reach only the old files. */
+    private boolean superseded;
+
+    OpenEngine(SimulatedProcess process) {
+      this.process = process;
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+      return current.get(key);
+    }
+
+    @Override
+    public Cursor scan(KeyRange range, boolean descending) {
+      return current.scan(range, descending);
+    }
+
+    @Override
+    public boolean tryWrite(List<Write> writes, List<KeyRange> deletedRanges) {
+      process.beginDiskOperation();
+      if (full || stalled) {
+        return false;
+      }
+      if (!superseded) {
+        unflushedBatches.add(new Batch(List.copyOf(writes), List.copyOf(deletedRanges)));
+      }
+      return current.tryWrite(writes, deletedRanges);
+    }
+
+    @Override
+    public void flush() {
+      beginFileWrite();
+      flushPrefix(unflushedBatches.size());
+    }
+
+    @Override
+    public Snapshot createSnapshot() {
+      return current.createSnapshot();
+    }
+
+    @Override
+    public Import startImport() {
+      MemoryEngine imported = new MemoryEngine();
+      return new Import() {
+        @Override
+        public void add(List<Write> writes) {
+          beginFileWrite();
+          imported.tryWrite(writes, List.of());
+        }
+
+        @Override
+        public void persist() {
+          beginFileWrite();
+          durable = copyEngine(imported);
+          unflushedBatches.clear();
+          superseded = true;
+        }
+
+        @Override
+        public void activate() {
+          current = imported;
+          superseded = false;
+        }
+
+        @Override
+        public void abort() {}
+      };
+    }
+
+    @Override
+    public void close() {}
+
+    private void beginFileWrite() {
+      process.beginDiskOperation();
+      if (full) {
+        throw new UncheckedIOException(new IOException("No space left on device"));
+      }
+    }
+  }
+}

@@ -1,0 +1,185 @@
+package io.cellgate.simulation.runtime;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.transport.Connection;
+import io.cellgate.transport.Message;
+import io.cellgate.transport.Network;
+import io.cellgate.transport.Service;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Connections with the semantics of TCP. A partition holds messages back, and closes a connection
+ * only if it outlasts the silence timeout.
+ */
+public final class SimulatedNetwork {
+  private static final long LOCAL_LATENCY_NANOS = 100_000;
+
+  /** Replaces keepalives and retransmission timers, which would be most of all events. */
+  private static final long SWEEP_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
+
+  final Scheduler scheduler;
+  final NetworkOptions options;
+  private final SplittableRandom random;
+  private final Map<String, Machine> machines = new HashMap<>();
+  private final Map<SimulatedProcess, Attachment> attachments = new HashMap<>();
+  private final List<SimulatedConnection> connections = new ArrayList<>();
+  private final List<BiPredicate<Machine, Machine>> partitions = new ArrayList<>();
+  private final List<Delay> delays = new ArrayList<>();
+  private final List<SendListener> sendListeners = new ArrayList<>();
+  private Predicate<Message> duplicationFilter = _ -> false;
+
+  /** Observes each message just after it was queued. It may kill or stall the sender. */
+  @FunctionalInterface
+  public interface SendListener {
+    void onSend(SimulatedProcess sender, Machine receiver, Message message);
+  }
+
+  private record Delay(BiPredicate<Machine, Machine> links, long maxNanos) {}
+
+  public SimulatedNetwork(Scheduler scheduler, NetworkOptions options, SplittableRandom random) {
+    this.scheduler = scheduler;
+    this.options = options;
+    this.random = random;
+    scheduler.schedule(SWEEP_INTERVAL_NANOS, this::sweep);
+  }
+
+  public void addMachine(Machine machine) {
+    machines.put(machine.getId(), machine);
+  }
+
+  /** Returns the network as {@code process} sees it. */
+  public Network attach(SimulatedProcess process) {
+    Attachment attachment = new Attachment(process);
+    attachments.put(process, attachment);
+    process.addExitListener(() -> detach(process));
+    return attachment;
+  }
+
+  /** Blocks traffic from a sender to a receiver that {@code links} accepts, until cancelled. */
+  public Cancellable partition(BiPredicate<Machine, Machine> links) {
+    partitions.add(links);
+    return () -> partitions.remove(links);
+  }
+
+  /** Delays each message on {@code links} by up to {@code maxNanos} more, until cancelled. */
+  public Cancellable delay(BiPredicate<Machine, Machine> links, long maxNanos) {
+    Delay delay = new Delay(links, maxNanos);
+    delays.add(delay);
+    return () -> delays.remove(delay);
+  }
+
+  /** Resets each connection end on {@code links}, which loses the messages in flight to it. */
+  public void resetConnections(BiPredicate<Machine, Machine> links) {
+    for (SimulatedConnection connection : List.copyOf(connections)) {
+      if (links.test(connection.localMachine, connection.remoteMachine)) {
+        connection.reset();
+      }
+    }
+  }
+
+  /** Delivers each message that {@code filter} accepts a second time, after later messages. */
+  public void setDuplicationFilter(Predicate<Message> filter) {
+    duplicationFilter = filter;
+  }
+
+  public Cancellable addSendListener(SendListener listener) {
+    sendListeners.add(listener);
+    return () -> sendListeners.remove(listener);
+  }
+
+  void notifySend(SimulatedProcess sender, Machine receiver, Message message) {
+    if (!sendListeners.isEmpty()) {
+      for (SendListener listener : List.copyOf(sendListeners)) {
+        listener.onSend(sender, receiver, message);
+        sender.requireAlive();
+      }
+    }
+  }
+
+  /** Returns the time until a duplicate of {@code message} is sent, or -1 for no duplicate. */
+  long drawDuplicateDelay(Message message) {
+    return duplicationFilter.test(message) ? random.nextLong(1L << random.nextInt(10, 32)) : -1;
+  }
+
+  boolean isBlocked(Machine sender, Machine receiver) {
+    for (int index = 0; index < partitions.size(); index++) {
+      if (partitions.get(index).test(sender, receiver)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  long drawLatency(Machine sender, Machine receiver) {
+    boolean local = sender.getSite().equals(receiver.getSite());
+    long latency =
+        (local ? LOCAL_LATENCY_NANOS : options.siteLatencyNanos())
+            + random.nextLong(options.jitterNanos());
+    for (int index = 0; index < delays.size(); index++) {
+      Delay delay = delays.get(index);
+      if (delay.links().test(sender, receiver)) {
+        latency += random.nextLong(delay.maxNanos());
+      }
+    }
+    return latency;
+  }
+
+  void register(SimulatedConnection connection) {
+    connections.add(connection);
+  }
+
+  @Nullable Function<Connection, Connection.Handler> findAcceptor(
+      SimulatedProcess process, Service service) {
+    Attachment attachment = attachments.get(process);
+    return attachment == null ? null : attachment.acceptors.get(service);
+  }
+
+  private void detach(SimulatedProcess process) {
+    attachments.remove(process);
+    for (SimulatedConnection connection : connections) {
+      connection.handleExit(process);
+    }
+  }
+
+  private void sweep() {
+    for (int index = 0; index < connections.size(); index++) {
+      connections.get(index).poll();
+    }
+    connections.removeIf(SimulatedConnection::isClosed);
+    scheduler.schedule(SWEEP_INTERVAL_NANOS, this::sweep);
+  }
+
+  private final class Attachment implements Network {
+    final SimulatedProcess process;
+    final Map<Service, Function<Connection, Connection.Handler>> acceptors =
+        new EnumMap<>(Service.class);
+
+    Attachment(SimulatedProcess process) {
+      this.process = process;
+    }
+
+    @Override
+    public void listen(Service service, Function<Connection, Connection.Handler> acceptor) {
+      acceptors.put(service, acceptor);
+    }
+
+    @Override
+    public Connection connect(String peerId, Service service, Connection.Handler handler) {
+      process.requireAlive();
+      Machine peer = requireNonNull(machines.get(peerId), peerId);
+      return SimulatedConnection.connect(SimulatedNetwork.this, process, peer, service, handler);
+    }
+  }
+}
