@@ -1,0 +1,62 @@
+package io.cellgate.sql.schema;
+
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.sql.SqlError;
+import io.cellgate.sql.type.Assignment;
+import io.cellgate.sql.type.SqlType;
+import io.cellgate.sql.type.Values;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One column of a table.
+ *
+ * @param defaultValue the default if {@code defaultKind} is VALUE, already of {@code type}
+ * @param absentValue what rows that were written before ADD COLUMN read as
+ */
+public record ColumnDefinition(
+    String name,
+    SqlType type,
+    boolean nullable,
+    DefaultKind defaultKind,
+    @Nullable Object defaultValue,
+    boolean autoIncrement,
+    boolean onUpdateCurrentTimestamp,
+    String comment,
+    @Nullable Object absentValue) {
+  /** Returns a column with no default and no other attributes. */
+  public static ColumnDefinition of(String name, SqlType type, boolean nullable) {
+    return new ColumnDefinition(
+        name, type, nullable, DefaultKind.NONE, null, false, false, "", null);
+  }
+
+  /** Returns what this column stores when it is assigned {@code value}. */
+  public @Nullable Object convertValue(@Nullable Object value) {
+    if (value == null && !nullable) {
+      throw SqlError.NULL_NOT_ALLOWED.toException("Column '" + name + "' cannot be null");
+    }
+    return Assignment.convert(type, value, name);
+  }
+
+  public void writeTo(ByteWriter writer) {
+    writer.writeString(name);
+    type.writeTo(writer);
+    writer.writeBoolean(nullable).writeEnum(defaultKind);
+    Values.write(writer, defaultValue);
+    writer.writeBoolean(autoIncrement).writeBoolean(onUpdateCurrentTimestamp).writeString(comment);
+    Values.write(writer, absentValue);
+  }
+
+  public static ColumnDefinition readFrom(ByteReader reader) {
+    return new ColumnDefinition(
+        reader.readString(),
+        SqlType.readFrom(reader),
+        reader.readBoolean(),
+        reader.readEnum(DefaultKind.values()),
+        Values.read(reader),
+        reader.readBoolean(),
+        reader.readBoolean(),
+        reader.readString(),
+        Values.read(reader));
+  }
+}

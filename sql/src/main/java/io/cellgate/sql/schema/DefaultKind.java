@@ -1,0 +1,9 @@
+package io.cellgate.sql.schema;
+
+/** The DEFAULT clause of a column. Ordinals are stored in the catalog. */
+public enum DefaultKind {
+  /** No clause: a nullable column defaults to NULL, and any other needs a value. */
+  NONE,
+  VALUE,
+  CURRENT_TIMESTAMP
+}

@@ -1,0 +1,145 @@
+package io.cellgate.sql.schema;
+
+import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.sql.type.Numbers;
+import io.cellgate.sql.type.Row;
+import io.cellgate.sql.type.SqlType;
+import io.cellgate.sql.type.Temporals;
+import io.cellgate.sql.type.TypeKind;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Order-preserving, prefix-free keys: a version byte, the table id, the index id and the values.
+ *
+ * <pre>
+ * NULL     0x00
+ * integer  0x80 + n, or 0x7F - n if negative, then the n significant bytes of two's complement
+ * string   0x01, then the collation key
+ * bytes    0x01, then the bytes with 0x00 as 0x00 0xFF, then 0x00 0x01
+ * </pre>
+ *
+ * A DECIMAL is its unscaled integer, a date or time its microseconds, an ENUM its index, and a
+ * floating-point number its reordered bits. No value starts with 0xFF.
+ */
+public final class Keys {
+  static final int NULL_MARKER = 0x00;
+  static final int STRING_MARKER = 0x01;
+
+  /** The first byte of every table key. The catalog owns 0x00, and the node 0xFF. */
+  private static final int VERSION = 0x01;
+
+  private static final int ZERO_MARKER = 0x80;
+
+  private Keys() {}
+
+  /** Returns the prefix of all rows and index entries of a table. */
+  public static byte[] getTablePrefix(long tableId) {
+    return startKey(tableId).toByteArray();
+  }
+
+  public static byte[] getIndexPrefix(long tableId, int indexId) {
+    return startKey(tableId, indexId).toByteArray();
+  }
+
+  /**
+   * Returns the key of {@code row} in {@code index}. A secondary key ends with the primary key's
+   * values, unless the index is unique and none of its values is NULL.
+   */
+  public static byte[] encodeKey(TableDefinition table, IndexDefinition index, Row row) {
+    ByteWriter writer = startKey(table.id(), index.id());
+    boolean hasNull = appendColumns(writer, table, index, row);
+    if (hasNull || !index.unique()) {
+      appendColumns(writer, table, table.getPrimaryKey(), row);
+    }
+    return writer.toByteArray();
+  }
+
+  /** Appends a value of {@code type}, so that bytes sort as {@link Values#compare} does. */
+  public static void appendValue(ByteWriter writer, SqlType type, @Nullable Object value) {
+    if (value == null) {
+      writer.writeByte(NULL_MARKER);
+      return;
+    }
+    switch (type.getFamily()) {
+      case NULL -> writer.writeByte(NULL_MARKER);
+      case INTEGER, DECIMAL -> {
+        if (type.scale() == 0 && value instanceof Long integer) {
+          appendInteger(writer, integer);
+        } else {
+          BigDecimal scaled = Numbers.toDecimal(value).setScale(type.scale(), RoundingMode.HALF_UP);
+          appendBigInteger(writer, scaled.unscaledValue());
+        }
+      }
+      case FLOATING_POINT -> {
+        long bits = Double.doubleToLongBits(Numbers.toDouble(value));
+        appendInteger(writer, bits < 0 ? Long.MIN_VALUE - bits : bits);
+      }
+      case STRING -> {
+        if (type.kind() == TypeKind.ENUM) {
+          appendInteger(writer, type.enumValues().indexOf(value));
+        } else {
+          type.collation().appendKey(writer.writeByte(STRING_MARKER), (String) value);
+        }
+      }
+      case BYTES -> appendBytes(writer, (byte[]) value);
+      case DATETIME, TIME -> appendInteger(writer, Temporals.toMicros(value));
+    }
+  }
+
+  private static ByteWriter startKey(long tableId) {
+    ByteWriter writer = new ByteWriter().writeByte(VERSION);
+    appendInteger(writer, tableId);
+    return writer;
+  }
+
+  private static ByteWriter startKey(long tableId, int indexId) {
+    ByteWriter writer = startKey(tableId);
+    appendInteger(writer, indexId);
+    return writer;
+  }
+
+  /** Returns whether any of the appended values is NULL. */
+  private static boolean appendColumns(
+      ByteWriter writer, TableDefinition table, IndexDefinition index, Row row) {
+    boolean hasNull = false;
+    for (int column : index.columns()) {
+      Object value = row.getValue(column);
+      hasNull |= value == null;
+      appendValue(writer, table.getColumnType(column), value);
+    }
+    return hasNull;
+  }
+
+  private static void appendInteger(ByteWriter writer, long value) {
+    int byteCount = Long.BYTES - Long.numberOfLeadingZeros(value < 0 ? ~value : value) / Byte.SIZE;
+    appendIntegerMarker(writer, value < 0, byteCount);
+    for (int index = byteCount - 1; index >= 0; index--) {
+      writer.writeByte((int) (value >> (Byte.SIZE * index)));
+    }
+  }
+
+  private static void appendBigInteger(ByteWriter writer, BigInteger value) {
+    int byteCount = Math.ceilDiv(value.bitLength(), Byte.SIZE);
+    byte[] bytes = value.toByteArray();
+    appendIntegerMarker(writer, value.signum() < 0, byteCount);
+    writer.writeRaw(bytes, bytes.length - byteCount, byteCount);
+  }
+
+  private static void appendIntegerMarker(ByteWriter writer, boolean negative, int byteCount) {
+    writer.writeByte(negative ? ZERO_MARKER - 1 - byteCount : ZERO_MARKER + byteCount);
+  }
+
+  private static void appendBytes(ByteWriter writer, byte[] bytes) {
+    writer.writeByte(STRING_MARKER);
+    for (byte element : bytes) {
+      writer.writeByte(element);
+      if (element == 0) {
+        writer.writeByte(0xFF);
+      }
+    }
+    writer.writeByte(0x00).writeByte(0x01);
+  }
+}

@@ -1,0 +1,74 @@
+package io.cellgate.sql.schema;
+
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.error.ClusterError;
+import io.cellgate.sql.type.Collation;
+import io.cellgate.sql.type.SqlType;
+import java.util.List;
+
+/**
+ * One version of a table's schema.
+ *
+ * @param id part of every key of the table, and never reused
+ * @param columns in storage order; ADD COLUMN appends
+ * @param indexes the primary key, then the secondary indexes
+ * @param collation the default for new columns
+ */
+public record TableDefinition(
+    long id,
+    String database,
+    String name,
+    List<ColumnDefinition> columns,
+    List<IndexDefinition> indexes,
+    int shardKeyColumn,
+    Collation collation,
+    String comment) {
+  private static final int FORMAT_VERSION = 1;
+
+  public TableDefinition {
+    columns = List.copyOf(columns);
+    indexes = List.copyOf(indexes);
+  }
+
+  public IndexDefinition getPrimaryKey() {
+    return indexes.getFirst();
+  }
+
+  public SqlType getColumnType(int column) {
+    return columns.get(column).type();
+  }
+
+  /** Returns the index of the column named {@code columnName} in any case, or -1. */
+  public int findColumn(String columnName) {
+    for (int column = 0; column < columns.size(); column++) {
+      if (columns.get(column).name().equalsIgnoreCase(columnName)) {
+        return column;
+      }
+    }
+    return -1;
+  }
+
+  public void writeTo(ByteWriter writer) {
+    writer.writeByte(FORMAT_VERSION).writeVarLong(id).writeString(database).writeString(name);
+    writer.writeList(columns, ColumnDefinition::writeTo);
+    writer.writeList(indexes, IndexDefinition::writeTo);
+    writer.writeVarInt(shardKeyColumn).writeEnum(collation).writeString(comment);
+  }
+
+  public static TableDefinition readFrom(ByteReader reader) {
+    int version = reader.readByte();
+    if (version != FORMAT_VERSION) {
+      throw ClusterError.INTERNAL.toException("Unknown table definition format " + version);
+    }
+    return new TableDefinition(
+        reader.readVarLong(),
+        reader.readString(),
+        reader.readString(),
+        reader.readList(ColumnDefinition::readFrom),
+        reader.readList(IndexDefinition::readFrom),
+        reader.readVarInt(),
+        reader.readEnum(Collation.values()),
+        reader.readString());
+  }
+}

@@ -1,0 +1,154 @@
+package io.cellgate.sql.type;
+
+import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.sql.SqlError;
+import java.util.Arrays;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How strings compare, sort and hash. Keys derived from collations are stored, so weights come from
+ * tables in this package, never from the JDK. Ordinals are stored too: new constants go last.
+ */
+public enum Collation {
+  BINARY("binary", 63, false),
+  AI_CI_0900("utf8mb4_0900_ai_ci", 255, false),
+  GENERAL_CI("utf8mb4_general_ci", 45, true),
+  UNICODE_CI("utf8mb4_unicode_ci", 224, true),
+  BIN("utf8mb4_bin", 46, true),
+  BIN_0900("utf8mb4_0900_bin", 309, false);
+
+  public static final Collation DEFAULT = AI_CI_0900;
+
+  private static final int MAX_ONE_BYTE_WEIGHT = 0x7F;
+  private static final int MAX_TWO_BYTE_WEIGHT = 0x3FFF;
+  private static final int PADDING_THEN_LOWER = 1;
+  private static final int PADDING_TO_END = 2;
+  private static final int PADDING_THEN_HIGHER = 3;
+
+  private final String sqlName;
+  private final int id;
+  private final boolean padsSpaces;
+
+  Collation(String sqlName, int id, boolean padsSpaces) {
+    this.sqlName = sqlName;
+    this.id = id;
+    this.padsSpaces = padsSpaces;
+  }
+
+  /** Returns the named collation. Those of utf8mb3 and ascii map to their utf8mb4 supersets. */
+  public static Collation forName(String name) {
+    String canonical =
+        name.toLowerCase(Locale.ROOT).replaceFirst("^(utf8|utf8mb3|ascii)_", "utf8mb4_");
+    for (Collation collation : values()) {
+      if (collation.sqlName.equals(canonical)) {
+        return collation;
+      }
+    }
+    throw SqlError.UNKNOWN_COLLATION.toException(
+        "Unknown collation: '%s'; cellgate has %s"
+            .formatted(name, Arrays.stream(values()).map(Collation::getName).toList()));
+  }
+
+  /** Returns the default collation of {@code characterSet}. */
+  public static Collation forCharacterSet(String characterSet) {
+    return switch (characterSet.toLowerCase(Locale.ROOT)) {
+      case "utf8mb4" -> DEFAULT;
+      case "utf8", "utf8mb3", "ascii" -> GENERAL_CI;
+      case "binary" -> BINARY;
+      default ->
+          throw SqlError.UNKNOWN_CHARACTER_SET.toException(
+              "Unknown character set: '" + characterSet + "'; use utf8mb4 or binary");
+    };
+  }
+
+  public String getName() {
+    return sqlName;
+  }
+
+  public String getCharacterSet() {
+    return this == BINARY ? "binary" : "utf8mb4";
+  }
+
+  /** Returns MySQL's number for this collation. */
+  public int getId() {
+    return id;
+  }
+
+  /** Returns whether trailing spaces are insignificant. */
+  public boolean padsSpaces() {
+    return padsSpaces;
+  }
+
+  public boolean isCaseSensitive() {
+    return getTable() == null;
+  }
+
+  public int compare(String left, String right) {
+    return left.equals(right) ? 0 : Arrays.compareUnsigned(getKey(left), getKey(right));
+  }
+
+  /** Returns whether two characters are equal, as LIKE compares them. */
+  public boolean areCharactersEqual(int leftCodePoint, int rightCodePoint) {
+    WeightTable table = getTable();
+    return leftCodePoint == rightCodePoint
+        || (table != null
+            && Arrays.equals(table.getWeights(leftCodePoint), table.getWeights(rightCodePoint)));
+  }
+
+  /** Appends a prefix-free key whose unsigned byte order is the order of this collation. */
+  public void appendKey(ByteWriter writer, String text) {
+    WeightTable table = getTable();
+    int spaceWeight = table == null ? ' ' : table.getWeights(' ')[0];
+    int spaceCount = 0;
+    int[] codePointWeight = new int[1];
+    for (int offset = 0; offset < text.length(); ) {
+      int codePoint = text.codePointAt(offset);
+      offset += Character.charCount(codePoint);
+      codePointWeight[0] = codePoint;
+      for (int weight : table == null ? codePointWeight : table.getWeights(codePoint)) {
+        if (padsSpaces && weight == spaceWeight) {
+          spaceCount++;
+          continue;
+        }
+        // A shorter string compares as if padded, so a space sorts by what follows the spaces.
+        for (; spaceCount > 0; spaceCount--) {
+          appendWeight(writer, spaceWeight);
+          writer.writeByte(weight < spaceWeight ? PADDING_THEN_LOWER : PADDING_THEN_HIGHER);
+        }
+        appendWeight(writer, weight);
+      }
+    }
+    if (padsSpaces) {
+      appendWeight(writer, spaceWeight);
+    }
+    writer.writeByte(padsSpaces ? PADDING_TO_END : 0);
+  }
+
+  private byte[] getKey(String text) {
+    ByteWriter writer = new ByteWriter(2 * text.length() + 4);
+    appendKey(writer, text);
+    return writer.toByteArray();
+  }
+
+  /** Writes one to three bytes, the first of which is above the terminator 0. */
+  private static void appendWeight(ByteWriter writer, int weight) {
+    if (weight < MAX_ONE_BYTE_WEIGHT) {
+      writer.writeByte(weight + 1);
+    } else if (weight <= MAX_TWO_BYTE_WEIGHT) {
+      writer.writeByte(0x80 | (weight >> 8)).writeByte(weight);
+    } else {
+      writer.writeByte(0xC0 | (weight >> 16)).writeByte(weight >> 8).writeByte(weight);
+    }
+  }
+
+  /** Returns null if the weight of a character is its code point. */
+  private @Nullable WeightTable getTable() {
+    return switch (this) {
+      case AI_CI_0900 -> WeightTable.Uca1400.TABLE;
+      case GENERAL_CI -> WeightTable.General.TABLE;
+      case UNICODE_CI -> WeightTable.Uca400.TABLE;
+      case BINARY, BIN, BIN_0900 -> null;
+    };
+  }
+}

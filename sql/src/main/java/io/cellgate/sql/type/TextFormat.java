@@ -1,0 +1,124 @@
+package io.cellgate.sql.type;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.util.Arrays;
+
+/** The form that values have in MySQL's text protocol, which is also how rows store them. */
+public final class TextFormat {
+  /** MySQL prints floating-point numbers without an exponent within this many digits. */
+  private static final int MAX_PLAIN_DIGITS = 15;
+
+  private static final int MAX_SAFE_LONG_DIGITS = 18;
+
+  private TextFormat() {}
+
+  public static byte[] format(SqlType type, Object value) {
+    if (type.kind() == TypeKind.BIT) {
+      return new byte[] {((Long) value).byteValue()};
+    }
+    return value instanceof byte[] bytes ? bytes : formatString(type, value).getBytes(UTF_8);
+  }
+
+  /** Formats {@code value} with the scale of {@code type}. */
+  public static String formatString(SqlType type, Object value) {
+    if (type.kind() == TypeKind.DECIMAL) {
+      return Numbers.toDecimal(value).setScale(type.scale(), RoundingMode.HALF_UP).toPlainString();
+    }
+    return type.getFamily().isTemporal() ? Temporals.format(value, type.scale()) : toText(value);
+  }
+
+  /** Formats a value whose type is not known. */
+  public static String toText(Object value) {
+    return switch (value) {
+      case String text -> text;
+      case byte[] _, HexadecimalValue _ -> new String(toBytes(value), UTF_8);
+      case BigDecimal decimal -> decimal.toPlainString();
+      case Float _, Double _ -> formatFloatingPoint(value.toString());
+      case LocalDate _, LocalDateTime _, Duration _ ->
+          Temporals.format(value, SqlType.ofValue(value).scale());
+      default -> value.toString();
+    };
+  }
+
+  public static byte[] toBytes(Object value) {
+    return switch (value) {
+      case byte[] bytes -> bytes;
+      case HexadecimalValue(byte[] bytes) -> bytes;
+      default -> toText(value).getBytes(UTF_8);
+    };
+  }
+
+  /** The inverse of {@link #format}. */
+  public static Object parse(SqlType type, byte[] buffer, int offset, int length) {
+    return switch (type.getFamily()) {
+      case INTEGER ->
+          type.kind() == TypeKind.BIT
+              ? (Object) (long) buffer[offset]
+              : parseInteger(buffer, offset, length);
+      case DECIMAL -> new BigDecimal(new String(buffer, offset, length, ISO_8859_1));
+      case FLOATING_POINT -> {
+        String text = new String(buffer, offset, length, ISO_8859_1);
+        yield type.kind() == TypeKind.FLOAT
+            ? (Object) Float.valueOf(text)
+            : (Object) Double.valueOf(text);
+      }
+      case NULL, STRING -> new String(buffer, offset, length, UTF_8);
+      case BYTES -> Arrays.copyOfRange(buffer, offset, offset + length);
+      case DATETIME -> parseDateTime(buffer, offset, length);
+      case TIME -> requireNonNull(Temporals.toTime(new String(buffer, offset, length, ISO_8859_1)));
+    };
+  }
+
+  private static Object parseInteger(byte[] buffer, int offset, int length) {
+    if (length > MAX_SAFE_LONG_DIGITS) {
+      return Numbers.toIntegerValue(new BigDecimal(new String(buffer, offset, length, ISO_8859_1)));
+    }
+    return buffer[offset] == '-'
+        ? -parseDigits(buffer, offset + 1, length - 1)
+        : parseDigits(buffer, offset, length);
+  }
+
+  /** Parses YYYY-MM-DD[ hh:mm:ss[.f...]] by position. */
+  private static Object parseDateTime(byte[] buffer, int offset, int length) {
+    LocalDate date =
+        LocalDate.of(
+            (int) parseDigits(buffer, offset, 4),
+            (int) parseDigits(buffer, offset + 5, 2),
+            (int) parseDigits(buffer, offset + 8, 2));
+    if (length == 10) {
+      return date;
+    }
+    int scale = Math.max(0, length - 20);
+    return date.atTime(
+        (int) parseDigits(buffer, offset + 11, 2),
+        (int) parseDigits(buffer, offset + 14, 2),
+        (int) parseDigits(buffer, offset + 17, 2),
+        (int) parseDigits(buffer, offset + 20, scale) * Math.powExact(10, 9 - scale));
+  }
+
+  private static long parseDigits(byte[] buffer, int offset, int length) {
+    long value = 0;
+    for (int index = offset; index < offset + length; index++) {
+      value = value * 10 + buffer[index] - '0';
+    }
+    return value;
+  }
+
+  private static String formatFloatingPoint(String shortestDigits) {
+    BigDecimal decimal = new BigDecimal(shortestDigits).stripTrailingZeros();
+    int exponent = decimal.precision() - decimal.scale() - 1;
+    boolean isPlain =
+        exponent >= -MAX_PLAIN_DIGITS && (exponent < MAX_PLAIN_DIGITS || decimal.scale() > 0);
+    return isPlain
+        ? decimal.toPlainString()
+        : decimal.scaleByPowerOfTen(-exponent).toPlainString() + "e" + exponent;
+  }
+}
