@@ -7,6 +7,7 @@ import io.cellgate.core.topology.NodeSpec;
 import io.cellgate.core.topology.Topology;
 import io.cellgate.replication.disk.Disk;
 import io.cellgate.transport.Network;
+import java.util.List;
 
 /**
  * What one copy's log needs from its process.
@@ -23,4 +24,14 @@ public record ReplicationEnvironment(
     PositionClock clock,
     Disk disk,
     Disk mirror,
-    Counters counters) {}
+    Counters counters) {
+
+  /** Returns the ids of the shard's copies, in order of preference as its primary. */
+  public List<String> getCopyIds() {
+    return topology.getCopies(node.shard()).stream().map(NodeSpec::id).toList();
+  }
+
+  public int getCopyIndex() {
+    return topology.getCopies(node.shard()).indexOf(node);
+  }
+}

@@ -19,5 +19,5 @@ public record ReplicationOptions(
     long cachedBytes,
     long catchUpBytesPerSecond) {
   public static final ReplicationOptions DEFAULT =
-      new ReplicationOptions(50_000_000L, 20_000_000_000L, 8 << 20, 128 << 20, 4 << 20, 16 << 20);
+      new ReplicationOptions(50_000_000L, 20_000_000_000L, 4 << 20, 128 << 20, 4 << 20, 16 << 20);
 }

@@ -1,0 +1,283 @@
+package io.cellgate.replication;
+
+import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.core.runtime.EventLoop;
+import io.cellgate.replication.consensus.Consensus;
+import io.cellgate.replication.consensus.ConsensusHost;
+import io.cellgate.replication.consensus.LocalCopy;
+import io.cellgate.replication.consensus.RaftMessage;
+import io.cellgate.replication.log.EntryLog;
+import io.cellgate.replication.log.LogIdentity;
+import io.cellgate.replication.log.LogWriter;
+import io.cellgate.replication.log.Mirror;
+import io.cellgate.replication.log.SegmentedLog;
+import io.cellgate.replication.peer.PeerLinks;
+import io.cellgate.replication.peer.SnapshotReceiver;
+import io.cellgate.replication.peer.SnapshotSender;
+import io.cellgate.transport.Connection;
+import io.cellgate.transport.Service;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.random.RandomGenerator;
+
+/** Runs {@link Consensus} on an event loop, and connects it to the disk and the other copies. */
+public final class RaftLog implements ReplicatedLog {
+  /** Leaves room in a message for the smaller entries that share it. */
+  public static final int MAX_PAYLOAD_BYTES = Connection.MAX_MESSAGE_BYTES - (2 << 20);
+
+  private final ReplicationEnvironment environment;
+  private final ReplicationOptions options;
+  private final EventLoop loop;
+  private final SnapshotStore snapshots;
+  private final EntryLog log;
+  private final LogWriter writer;
+  private final Mirror mirror;
+  private final PeerLinks links;
+  private final LocalCopy copy;
+  private final Consensus consensus;
+  private boolean pollRequested;
+  private Cancellable timer = Cancellable.NONE;
+  private long timerDeadline = Long.MAX_VALUE;
+
+  /**
+   * Returns a factory whose {@code start} reads the disk, and throws {@link LogCorruptedException}
+   * if the log is damaged.
+   *
+   * @param createCluster whether an empty disk is that of a new cluster, rather than a lost one; it
+   *     must be true only at a node's very first start
+   */
+  public static Factory createFactory(
+      ReplicationEnvironment environment, ReplicationOptions options, boolean createCluster) {
+    return (listener, snapshots, stored) -> {
+      try {
+        RaftLog log = new RaftLog(environment, options, createCluster, listener, snapshots, stored);
+        log.start();
+        return log;
+      } catch (IOException error) {
+        throw new UncheckedIOException("cannot open the log of " + environment.node().id(), error);
+      }
+    };
+  }
+
+  private RaftLog(
+      ReplicationEnvironment environment,
+      ReplicationOptions options,
+      boolean createCluster,
+      Listener listener,
+      SnapshotStore snapshots,
+      EntryId stored)
+      throws IOException {
+    this.environment = environment;
+    this.options = options;
+    this.loop = environment.loop();
+    this.snapshots = snapshots;
+    LogIdentity identity =
+        new LogIdentity(environment.topology().getClusterId(), environment.node().shard());
+    SegmentedLog segments =
+        new SegmentedLog(
+            environment.disk(), identity, options.segmentBytes(), loop.getRandom().nextLong());
+    log = new EntryLog(segments, options, stored, createCluster);
+    writer = new LogWriter(loop, log, segments, environment.counters(), this::poll);
+    mirror = new Mirror(environment.mirror(), identity, log);
+    links = new PeerLinks(environment, this::onMessage);
+    copy =
+        new LocalCopy(
+            environment.getCopyIds(),
+            environment.getCopyIndex(),
+            log,
+            environment.clock(),
+            new Host(),
+            listener);
+    copy.resumeAfter(stored);
+    if (mirror.verifyLog(loop.nanoTime())) {
+      copy.markVerified();
+    }
+    consensus = new Consensus(copy, options, environment.counters());
+  }
+
+  private void start() {
+    SnapshotReceiver receiver =
+        new SnapshotReceiver(
+            environment.getCopyIds(), snapshots, consensus::acceptsSnapshot, this::onInstalled);
+    environment.network().listen(Service.SNAPSHOT, receiver::accept);
+    links.start();
+    requestPoll();
+  }
+
+  private void onMessage(int sender, RaftMessage message) {
+    consensus.onMessage(sender, message);
+    requestPoll();
+  }
+
+  private void onInstalled(EntryId last) {
+    environment.counters().getCounter("replication_snapshots_installed_total").increment();
+    copy.resumeAfter(last);
+    requestPoll();
+  }
+
+  /** Defers the poll to the end of this loop iteration, which batches its sends and its fsync. */
+  private void requestPoll() {
+    if (!pollRequested) {
+      pollRequested = true;
+      loop.execute(() -> {
+        pollRequested = false;
+        poll();
+      });
+    }
+  }
+
+  private void poll() {
+    // Votes, acknowledgements and commits happen only within a poll, so the mirror precedes them.
+    updateMirror();
+    long deadline = consensus.poll();
+    updateMirror();
+    writer.flush();
+    if (deadline < timerDeadline) {
+      timer.cancel();
+      timerDeadline = deadline;
+      timer = loop.schedule(Math.max(0, deadline - loop.nanoTime()), this::onTimer);
+    }
+  }
+
+  private void onTimer() {
+    timerDeadline = Long.MAX_VALUE;
+    // After a pause, messages that have already arrived must be handled before any timeout.
+    requestPoll();
+  }
+
+  private void updateMirror() {
+    if (copy.isVerified()) {
+      mirror.update(loop.nanoTime());
+    }
+  }
+
+  @Override
+  public LogEntry append(byte[] payload) {
+    if (payload.length > MAX_PAYLOAD_BYTES) {
+      throw new IllegalArgumentException(
+          "payload has %d bytes; the limit is %d".formatted(payload.length, MAX_PAYLOAD_BYTES));
+    }
+    requestPoll();
+    return consensus.append(payload);
+  }
+
+  @Override
+  public void requestEntryAbove(long position) {
+    if (position >= log.getLast().position()) {
+      consensus.requestEntryAbove(position);
+      requestPoll();
+    }
+  }
+
+  @Override
+  public boolean hasLease() {
+    return consensus.hasLease();
+  }
+
+  @Override
+  public boolean isVerified() {
+    return copy.isVerified();
+  }
+
+  @Override
+  public long getTerm() {
+    return log.getTerm();
+  }
+
+  @Override
+  public int getPrimaryIndex() {
+    return consensus.getPrimaryIndex();
+  }
+
+  @Override
+  public EntryId getCommitted() {
+    return copy.getCommitted();
+  }
+
+  @Override
+  public long getUncommittedBytes() {
+    return consensus.getUncommittedBytes();
+  }
+
+  @Override
+  public LogEntry getCommittedEntry(long index) {
+    return copy.pullEntry(index);
+  }
+
+  @Override
+  public void compactThrough(EntryId entry) {
+    consensus.compactThrough(entry.index());
+  }
+
+  @Override
+  public void transferPrimary(int copyIndex) {
+    consensus.transferPrimary(copyIndex);
+    requestPoll();
+  }
+
+  @Override
+  public void setDraining(boolean draining) {
+    copy.setDraining(draining);
+    requestPoll();
+  }
+
+  @Override
+  public void acceptDataLoss() {
+    copy.acceptDataLoss();
+  }
+
+  @Override
+  public ReplicationStatus getStatus() {
+    String diskProblem = writer.describeStall();
+    return new ReplicationStatus(
+        getTerm(),
+        getPrimaryIndex(),
+        isVerified(),
+        copy.isDraining(),
+        getCommitted().index(),
+        log.getLast().index(),
+        diskProblem.isEmpty() ? consensus.describeProblem() : diskProblem);
+  }
+
+  private final class Host implements ConsensusHost {
+    @Override
+    public long nanoTime() {
+      return loop.nanoTime();
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+      return loop.getRandom();
+    }
+
+    @Override
+    public boolean isConnected(int peer) {
+      return links.isConnected(peer);
+    }
+
+    @Override
+    public boolean isWritable(int peer) {
+      return links.isWritable(peer);
+    }
+
+    @Override
+    public void send(int peer, RaftMessage message) {
+      links.send(peer, message);
+    }
+
+    @Override
+    public SnapshotTransfer sendSnapshot(int peer, long term) {
+      return new SnapshotSender(
+          environment,
+          snapshots.openSource(),
+          environment.getCopyIds().get(peer),
+          term,
+          options.catchUpBytesPerSecond());
+    }
+
+    @Override
+    public boolean isDiskStalled() {
+      return !writer.describeStall().isEmpty();
+    }
+  }
+}

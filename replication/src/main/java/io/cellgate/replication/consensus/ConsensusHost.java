@@ -1,0 +1,36 @@
+package io.cellgate.replication.consensus;
+
+import java.util.random.RandomGenerator;
+
+/** Everything outside the log that {@link Consensus} observes or causes. Copies are indexes. */
+public interface ConsensusHost {
+  long nanoTime();
+
+  RandomGenerator getRandom();
+
+  boolean isConnected(int copy);
+
+  /** Returns whether {@code copy} is connected and its send queue has room for entries. */
+  boolean isWritable(int copy);
+
+  /** Sends {@code message} with the current position clock, or drops it if not connected. */
+  void send(int copy, RaftMessage message);
+
+  /** Starts sending the state machine's image to {@code copy}. */
+  SnapshotTransfer sendSnapshot(int copy, long term);
+
+  boolean isDiskStalled();
+
+  /** An image that is being sent. */
+  interface SnapshotTransfer {
+    /** Returns the index of the last entry that the image reflects. */
+    long getLastIndex();
+
+    boolean isInstalled();
+
+    /** Returns whether the transfer has ended, successfully or not. */
+    boolean isFinished();
+
+    void cancel();
+  }
+}

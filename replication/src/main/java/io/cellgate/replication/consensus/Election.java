@@ -1,0 +1,247 @@
+package io.cellgate.replication.consensus;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.cellgate.replication.EntryId;
+import io.cellgate.replication.ReplicatedLog;
+import io.cellgate.replication.consensus.RaftMessage.VoteKind;
+import io.cellgate.replication.consensus.RaftMessage.VoteRequest;
+import io.cellgate.replication.consensus.RaftMessage.VoteResponse;
+import io.cellgate.replication.log.EntryLog;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** This copy as voter and as candidate. The reasons for the timings are in failover-timing.md. */
+final class Election {
+  private static final long TIMEOUT_NANOS = ReplicatedLog.LEASE_NANOS + MILLISECONDS.toNanos(50);
+  private static final long TIMEOUT_STAGGER_NANOS = MILLISECONDS.toNanos(100);
+  private static final long INELIGIBLE_DELAY_NANOS = MILLISECONDS.toNanos(400);
+  private static final long RETRY_NANOS = MILLISECONDS.toNanos(200);
+  private static final long RETRY_STAGGER_NANOS = MILLISECONDS.toNanos(40);
+  private static final long JITTER_NANOS = MILLISECONDS.toNanos(40);
+  private static final long YIELD_NANOS = MILLISECONDS.toNanos(300);
+
+  /** After accepted loss, terms skip past any that the lost disks may have used. */
+  private static final long LOSS_TERM_GAP = 1 << 20;
+
+  private static final Comparator<EntryId> LOG_ORDER =
+      Comparator.comparingLong(EntryId::term).thenComparingLong(EntryId::index);
+
+  private final LocalCopy copy;
+  private final EntryLog log;
+
+  /** The previous process may have promised a lease that lasts until this time. */
+  private final long restartLeaseExpiry;
+
+  /** What each copy last said in a vote response, for {@link #describeCopies}. */
+  private final Map<Integer, Standing> reportedStandings = new HashMap<>();
+
+  private long promisedLeaseExpiry = Long.MIN_VALUE;
+  private long deadline;
+  private int lastPrimary = -1;
+
+  /** True at start too. No vote is repeated, since a candidate's disk may have been rolled back. */
+  private boolean votedInTerm = true;
+
+  /** Whether this copy has delayed its next campaign for another candidate. It does so once. */
+  private boolean yielded;
+
+  private record Campaign(VoteRequest request, Quorum grants) {}
+
+  private record Grant(int candidate, VoteResponse response) {}
+
+  private @Nullable Campaign preVote;
+
+  /** Stays open during later pre-votes, so that slow disks or links still complete an election. */
+  private @Nullable Campaign vote;
+
+  /** A vote that waits for its term to be durable. */
+  private @Nullable Grant unsentGrant;
+
+  Election(LocalCopy copy, boolean newCluster, long now) {
+    this.copy = copy;
+    this.log = copy.log;
+    this.restartLeaseExpiry = newCluster ? now : now + ReplicatedLog.LEASE_NANOS;
+    this.deadline = newCluster && copy.index == 0 ? now : now + computeTimeout();
+  }
+
+  /** Enters a newer term, in which this copy has not voted. */
+  void startTerm(long term) {
+    copy.startTerm(term);
+    votedInTerm = false;
+    preVote = null;
+    vote = null;
+    unsentGrant = null;
+  }
+
+  /** Promises the primary of the current term not to help elect another for a lease length. */
+  void promiseLease(int primary, long now) {
+    promisedLeaseExpiry = now + ReplicatedLog.LEASE_NANOS;
+    awaitTimeout(primary, now);
+  }
+
+  /** Ends any campaign, and starts none before an election timeout without {@code primary}. */
+  void awaitTimeout(int primary, long now) {
+    lastPrimary = primary;
+    votedInTerm = true;
+    yielded = false;
+    preVote = null;
+    vote = null;
+    deadline = now + computeTimeout();
+  }
+
+  private long computeTimeout() {
+    long delay = copy.isEligible() ? 0 : INELIGIBLE_DELAY_NANOS;
+    return TIMEOUT_NANOS + delay + computeStagger(TIMEOUT_STAGGER_NANOS);
+  }
+
+  private long computeStagger(long stepNanos) {
+    int rank = lastPrimary >= 0 && lastPrimary < copy.index ? copy.index - 1 : copy.index;
+    return rank * stepNanos + copy.host.getRandom().nextLong(JITTER_NANOS);
+  }
+
+  long getDeadline() {
+    return deadline;
+  }
+
+  /** Returns whether a lease that this copy may have promised forbids a vote of {@code kind}. */
+  boolean isBoundByLease(VoteKind kind, long now) {
+    return now < restartLeaseExpiry || (kind != VoteKind.TRANSFER && now < promisedLeaseExpiry);
+  }
+
+  void deny(int candidate, VoteRequest request) {
+    copy.host.send(candidate, createResponse(request, /* granted= */ false));
+  }
+
+  private VoteResponse createResponse(VoteRequest request, boolean granted) {
+    return new VoteResponse(log.getTerm(), request, granted, copy.getStanding());
+  }
+
+  void onPreVoteRequest(int candidate, VoteRequest request, long now) {
+    int logOrder = LOG_ORDER.compare(request.last(), log.getLast());
+    // While a term is being synced, its election is still in progress.
+    boolean granted = logOrder >= 0 && request.term() > log.getTerm() && log.isTermDurable();
+    copy.host.send(candidate, createResponse(request, granted));
+    if (yielded) {
+      return;
+    }
+    if (granted && (preVote == null || logOrder > 0 || candidate < copy.index)) {
+      yielded = true;
+      preVote = null;
+      deadline = Math.max(deadline, now + YIELD_NANOS);
+    } else if (logOrder < 0 && preVote == null && vote == null) {
+      // When every survivor's vote is needed, only the longest log can win.
+      deadline = now;
+    }
+  }
+
+  /** Handles a request whose term is not above this copy's. */
+  void onVoteRequest(int candidate, VoteRequest request) {
+    if (request.term() == log.getTerm()
+        && !votedInTerm
+        && LOG_ORDER.compare(request.last(), log.getLast()) >= 0) {
+      votedInTerm = true;
+      unsentGrant = new Grant(candidate, createResponse(request, /* granted= */ true));
+    } else {
+      deny(candidate, request);
+    }
+  }
+
+  void onVoteResponse(int voter, VoteResponse response) {
+    reportedStandings.put(voter, response.standing());
+    Campaign campaign = response.request().kind() == VoteKind.PRE_VOTE ? preVote : vote;
+    if (response.granted() && campaign != null && campaign.request().equals(response.request())) {
+      campaign.grants().set(voter, response.standing(), 0);
+    }
+  }
+
+  /** Advances the election. Returns how this copy has won the current term, or null. */
+  @Nullable VoteKind poll(long now) {
+    if (unsentGrant != null && log.isTermDurable()) {
+      copy.host.send(unsentGrant.candidate(), unsentGrant.response());
+      unsentGrant = null;
+      awaitTimeout(lastPrimary, now);
+      yielded = true;
+    }
+    if (vote != null && log.isTermDurable() && vote.grants().getValue() != Quorum.NONE) {
+      VoteKind kind = vote.request().kind();
+      awaitTimeout(copy.index, now);
+      return kind;
+    }
+    if (now >= deadline) {
+      scheduleRetry(now);
+      yielded = false;
+      if (log.isTermDurable() && !copy.host.isDiskStalled()) {
+        preVote = startCampaign(log.getTerm() + 1, VoteKind.PRE_VOTE);
+      }
+    }
+    if (preVote != null && hasWonPreVote(preVote.grants())) {
+      long gap =
+          preVote.grants().includes(Standing.LOSS_ACCEPTED)
+              ? copy.host.getRandom().nextLong(LOSS_TERM_GAP, 2 * LOSS_TERM_GAP)
+              : 1;
+      startVote(log.getTerm() + gap, VoteKind.VOTE, now);
+    }
+    return null;
+  }
+
+  private boolean hasWonPreVote(Quorum grants) {
+    if (grants.getValue() == Quorum.NONE) {
+      return false;
+    }
+    if (grants.includes(Standing.LOSS_ACCEPTED)) {
+      // Empty copies must not outvote a running copy that has data.
+      return IntStream.range(0, copy.getCopyCount())
+          .allMatch(voter -> grants.hasValue(voter) || !copy.host.isConnected(voter));
+    }
+    // A new cluster's first election needs every copy, so the preferred one may as well win it.
+    return log.getTerm() > 0 || copy.index == 0;
+  }
+
+  /** Requests votes while the term is being synced. This copy does not win before it is durable. */
+  void startVote(long term, VoteKind kind, long now) {
+    startTerm(term);
+    votedInTerm = true;
+    scheduleRetry(now);
+    vote = startCampaign(term, kind);
+  }
+
+  private void scheduleRetry(long now) {
+    deadline = now + RETRY_NANOS + computeStagger(RETRY_STAGGER_NANOS);
+  }
+
+  private Campaign startCampaign(long term, VoteKind kind) {
+    VoteRequest request = new VoteRequest(term, kind, copy.incarnation, log.getLast());
+    Quorum grants = new Quorum(copy.getCopyCount());
+    for (int voter = 0; voter < copy.getCopyCount(); voter++) {
+      if (voter == copy.index) {
+        grants.set(voter, copy.getStanding(), 0);
+      } else {
+        copy.host.send(voter, request);
+      }
+    }
+    return new Campaign(request, grants);
+  }
+
+  /** Describes the quorum rule, and each copy as this one last saw it. */
+  String describeCopies() {
+    int copyCount = copy.getCopyCount();
+    int majority = Quorum.getMajority(copyCount);
+    String rule =
+        "a quorum is %d verified copies, or all %d with at most %d empty disks; "
+            .formatted(majority, copyCount, copyCount - majority);
+    reportedStandings.put(copy.index, copy.getStanding());
+    StringJoiner description = new StringJoiner(", ", rule, "");
+    for (int index = 0; index < copyCount; index++) {
+      Standing standing = reportedStandings.get(index);
+      String state = standing == null ? "has not answered" : standing.description;
+      boolean reachable = index == copy.index || copy.host.isConnected(index);
+      description.add(copy.copyIds.get(index) + " " + (reachable ? state : "is unreachable"));
+    }
+    return description.toString();
+  }
+}

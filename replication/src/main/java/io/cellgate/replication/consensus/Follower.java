@@ -1,0 +1,139 @@
+package io.cellgate.replication.consensus;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.cellgate.replication.EntryId;
+import io.cellgate.replication.LogCorruptedException;
+import io.cellgate.replication.LogEntry;
+import io.cellgate.replication.consensus.RaftMessage.Acknowledgement;
+import io.cellgate.replication.consensus.RaftMessage.Append;
+import io.cellgate.replication.consensus.RaftMessage.EntryRequest;
+import io.cellgate.replication.consensus.RaftMessage.Proof;
+import io.cellgate.replication.consensus.RaftMessage.Rejection;
+import io.cellgate.replication.consensus.RaftMessage.Stamp;
+import io.cellgate.replication.log.EntryLog;
+
+/** This copy's role while it follows the primary of one term. */
+final class Follower {
+  /** Appends are answered this often even while an fsync is slow, which keeps the lease alive. */
+  private static final long ACKNOWLEDGEMENT_INTERVAL_NANOS = MILLISECONDS.toNanos(75);
+
+  private static final long MAX_UNSYNCED_BYTES = 2 * FollowerProgress.MAX_IN_FLIGHT_BYTES;
+
+  final int primaryIndex;
+  private final LocalCopy copy;
+  private final EntryLog log;
+
+  /** The log equals the primary's through this index, in memory. */
+  private long matchIndex;
+
+  private long commitIndex;
+  private long conditionalCommitIndex;
+  private long leaseTime = Long.MIN_VALUE;
+  private long acknowledgedIndex;
+  private long nextAcknowledgementTime = Long.MIN_VALUE;
+  private boolean acknowledgementDue;
+  private long requestedPosition;
+  private long forwardedPosition;
+
+  Follower(LocalCopy copy, int primaryIndex) {
+    this.copy = copy;
+    this.log = copy.log;
+    this.primaryIndex = primaryIndex;
+  }
+
+  void onAppend(Append append, long now) {
+    leaseTime = Math.max(leaseTime, append.sendTime());
+    acknowledgementDue |= now >= nextAcknowledgementTime;
+    commitIndex = Math.max(commitIndex, append.commitIndex());
+    conditionalCommitIndex = Math.max(conditionalCommitIndex, append.conditionalCommitIndex());
+    Proof proof = append.proof();
+    if (proof != null && proof.stamp().incarnation() == copy.incarnation) {
+      copy.addProof(proof.stamp().time(), proof.index());
+    }
+    if (log.getUnsyncedBytes() > MAX_UNSYNCED_BYTES) {
+      return;
+    }
+    if (!hasEntry(append.previousTerm(), append.previousIndex())) {
+      long hintIndex = log.findLastIndex(append.previousTerm(), append.previousIndex());
+      copy.host.send(
+          primaryIndex,
+          new Rejection(log.getTerm(), append.epoch(), log.getTermAt(hintIndex), hintIndex));
+      return;
+    }
+    for (LogEntry entry : append.entries()) {
+      if (!hasEntry(entry.term(), entry.index())) {
+        if (entry.index() <= log.getLast().index()) {
+          log.truncateAbove(entry.index() - 1);
+        }
+        log.append(entry);
+      }
+    }
+    matchIndex = Math.max(matchIndex, append.previousIndex() + append.entries().size());
+  }
+
+  /**
+   * Returns whether the log has this entry of the primary's log.
+   *
+   * @throws LogCorruptedException if the primary lacks a committed entry, as after accepted loss
+   */
+  private boolean hasEntry(long term, long index) {
+    EntryId committed = copy.getCommitted();
+    boolean contained = log.contains(term, index);
+    if (index <= committed.index()
+        ? !contained || term > committed.term()
+        : term < committed.term()) {
+      throw new LogCorruptedException(
+          "the primary's entry %d of term %d contradicts this copy's committed %s"
+              .formatted(index, term, committed));
+    }
+    return contained;
+  }
+
+  void requestEntryAbove(long position) {
+    requestedPosition = Math.max(requestedPosition, Primary.limitRequest(position, copy.clock));
+  }
+
+  void poll(long now) {
+    long syncedIndex = Math.min(matchIndex, log.getDurable().index());
+    Standing standing = copy.getStanding();
+    // With an older term on disk, a restart could follow a primary that lacks what was applied.
+    if (log.isTermDurable()) {
+      copy.commitThrough(Math.max(Math.min(commitIndex, matchIndex), inferCommit(syncedIndex)));
+    }
+    if (acknowledgementDue || syncedIndex > acknowledgedIndex || standing != copy.getStanding()) {
+      acknowledge(syncedIndex, now);
+    }
+    if (requestedPosition > forwardedPosition && requestedPosition >= log.getLast().position()) {
+      forwardedPosition = requestedPosition;
+      copy.host.send(primaryIndex, new EntryRequest(log.getTerm(), requestedPosition));
+    }
+  }
+
+  /**
+   * Returns the index that this copy's own fsync commits, a round trip before the primary says so.
+   */
+  private long inferCommit(long syncedIndex) {
+    long index = Math.min(conditionalCommitIndex, syncedIndex);
+    boolean committed =
+        copy.isVerified()
+            && index > copy.getCommitted().index()
+            && log.getTermAt(index) == log.getTerm();
+    return committed ? index : 0;
+  }
+
+  private void acknowledge(long syncedIndex, long now) {
+    acknowledgementDue = false;
+    acknowledgedIndex = syncedIndex;
+    nextAcknowledgementTime = now + ACKNOWLEDGEMENT_INTERVAL_NANOS;
+    copy.host.send(
+        primaryIndex,
+        new Acknowledgement(
+            log.getTerm(),
+            syncedIndex,
+            leaseTime,
+            new Stamp(copy.incarnation, now),
+            copy.getStanding(),
+            copy.isEligible()));
+  }
+}

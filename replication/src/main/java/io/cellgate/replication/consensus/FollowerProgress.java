@@ -1,0 +1,197 @@
+package io.cellgate.replication.consensus;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.cellgate.replication.LogEntry;
+import io.cellgate.replication.ReplicationOptions;
+import io.cellgate.replication.consensus.ConsensusHost.SnapshotTransfer;
+import io.cellgate.replication.consensus.RaftMessage.Acknowledgement;
+import io.cellgate.replication.consensus.RaftMessage.Append;
+import io.cellgate.replication.consensus.RaftMessage.Proof;
+import io.cellgate.replication.consensus.RaftMessage.Rejection;
+import io.cellgate.replication.log.ByteWindow;
+import io.cellgate.replication.log.EntryLog;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The primary's stream of entries to one follower. It sends optimistically, within a window, and
+ * rewinds when the follower rejects an append. A lost message shows as a rejected heartbeat.
+ */
+final class FollowerProgress {
+  static final long MAX_IN_FLIGHT_BYTES = 4 << 20;
+  static final long HEARTBEAT_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+  private static final long RESPONSE_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
+  private static final long SNAPSHOT_RETRY_DELAY_NANOS = SECONDS.toNanos(1);
+
+  final int index;
+  private final LocalCopy copy;
+  private final EntryLog log;
+  private final ByteWindow inFlight = new ByteWindow();
+  private final RateLimiter catchUpLimiter;
+  private @Nullable Acknowledgement acknowledgement;
+  private long responsiveUntil = Long.MIN_VALUE;
+  private long nextIndex;
+  private int epoch;
+  private long nextHeartbeatTime = Long.MIN_VALUE;
+  private long notifiedCommitIndex;
+
+  /** The latest stamp, with the index of the first entry after it, which may not exist yet. */
+  private @Nullable Proof latestProof;
+
+  private @Nullable Proof unsentProof;
+  private @Nullable SnapshotTransfer snapshot;
+  private long nextSnapshotTime = Long.MIN_VALUE;
+
+  FollowerProgress(LocalCopy copy, int index, ReplicationOptions options, long now) {
+    this.copy = copy;
+    this.log = copy.log;
+    this.index = index;
+    this.nextIndex = log.getLast().index() + 1;
+    this.catchUpLimiter = new RateLimiter(options.catchUpBytesPerSecond(), now);
+  }
+
+  /** Replaces the last acknowledgement: after a restart on an old disk, progress goes backward. */
+  void onAcknowledgement(Acknowledgement received, long now) {
+    acknowledgement = received;
+    responsiveUntil = now + RESPONSE_TIMEOUT_NANOS;
+    inFlight.removeThrough(received.matchIndex());
+    nextIndex = Math.max(nextIndex, received.matchIndex() + 1);
+    promoteProof();
+    latestProof = new Proof(received.stamp(), log.getLast().index() + 1);
+  }
+
+  private void promoteProof() {
+    if (latestProof != null && latestProof.index() <= log.getLast().index()) {
+      unsentProof = latestProof;
+      latestProof = null;
+    }
+  }
+
+  void onRejection(Rejection rejection, long now) {
+    if (rejection.epoch() != epoch) {
+      return;
+    }
+    rewind(log.findLastIndex(rejection.hintTerm(), rejection.hintIndex()) + 1);
+    if (needsSnapshot() && snapshot == null && now >= nextSnapshotTime) {
+      snapshot = copy.host.sendSnapshot(index, log.getTerm());
+    }
+  }
+
+  private void rewind(long newNextIndex) {
+    epoch++;
+    nextIndex = newNextIndex;
+    inFlight.removeAbove(0);
+  }
+
+  private boolean needsSnapshot() {
+    return nextIndex <= log.getBase().index();
+  }
+
+  /** Exempts new entries from the catch-up rate, so that catch-up ends at any write rate. */
+  void creditNewEntry(LogEntry entry) {
+    if (!log.isInMemory(nextIndex)) {
+      catchUpLimiter.consume(-entry.getMemoryBytes());
+    }
+  }
+
+  /**
+   * Sends the entries, commit index and heartbeat that are due.
+   *
+   * @param throttled whether entries from disk are subject to the catch-up rate
+   */
+  void sendDue(long conditionalCommitIndex, boolean throttled, long now) {
+    if (snapshot != null && snapshot.isFinished()) {
+      if (snapshot.isInstalled()) {
+        rewind(snapshot.getLastIndex() + 1);
+      }
+      snapshot = null;
+      nextSnapshotTime = now + SNAPSHOT_RETRY_DELAY_NANOS;
+    }
+    while (canSendEntries()) {
+      boolean limited = throttled && !log.isInMemory(nextIndex);
+      if (limited && !catchUpLimiter.hasCapacity(now)) {
+        break;
+      }
+      List<LogEntry> entries = log.getEntries(nextIndex);
+      long bytes = entries.stream().mapToLong(LogEntry::getMemoryBytes).sum();
+      catchUpLimiter.consume(limited ? bytes : 0);
+      inFlight.add(entries.getLast().index(), bytes);
+      sendAppend(entries, conditionalCommitIndex, now);
+    }
+    boolean commitAdvanced = getCommitToNotify(conditionalCommitIndex) > notifiedCommitIndex;
+    if (now >= nextHeartbeatTime || (commitAdvanced && copy.host.isWritable(index))) {
+      sendAppend(List.of(), conditionalCommitIndex, now);
+    }
+  }
+
+  private boolean canSendEntries() {
+    return !hasSentAllEntries()
+        && !needsSnapshot()
+        && inFlight.getBytes() < MAX_IN_FLIGHT_BYTES
+        && copy.host.isWritable(index);
+  }
+
+  private long getCommitToNotify(long conditionalCommitIndex) {
+    return Math.min(nextIndex - 1, Math.max(copy.getCommitted().index(), conditionalCommitIndex));
+  }
+
+  private void sendAppend(List<LogEntry> entries, long conditionalCommitIndex, long now) {
+    promoteProof();
+    long previousIndex = Math.max(nextIndex - 1, log.getBase().index());
+    copy.host.send(
+        index,
+        new Append(
+            log.getTerm(),
+            epoch,
+            now,
+            log.getTermAt(previousIndex),
+            previousIndex,
+            copy.getCommitted().index(),
+            conditionalCommitIndex,
+            unsentProof,
+            entries));
+    unsentProof = null;
+    nextIndex += entries.size();
+    notifiedCommitIndex = getCommitToNotify(conditionalCommitIndex);
+    nextHeartbeatTime = now + HEARTBEAT_INTERVAL_NANOS;
+  }
+
+  boolean hasSentAllEntries() {
+    return nextIndex > log.getLast().index();
+  }
+
+  long getNextHeartbeatTime() {
+    return nextHeartbeatTime;
+  }
+
+  /**
+   * Returns whether the follower is verified, responsive and has synced through {@code minIndex}.
+   */
+  boolean isCaughtUp(long minIndex, long now) {
+    return acknowledgement != null
+        && acknowledgement.standing() == Standing.VERIFIED
+        && acknowledgement.matchIndex() >= minIndex
+        && now < responsiveUntil
+        && copy.host.isConnected(index);
+  }
+
+  boolean isEligible() {
+    return acknowledgement != null && acknowledgement.eligible();
+  }
+
+  /** Returns the index after which the follower is about to read the log, if it is running. */
+  long getNeededIndex(long now) {
+    if (snapshot != null) {
+      return snapshot.getLastIndex();
+    }
+    return now < responsiveUntil ? nextIndex - 1 : Long.MAX_VALUE;
+  }
+
+  void cancelSnapshot() {
+    if (snapshot != null) {
+      snapshot.cancel();
+    }
+  }
+}

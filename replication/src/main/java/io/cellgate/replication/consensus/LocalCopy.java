@@ -1,0 +1,162 @@
+package io.cellgate.replication.consensus;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.cellgate.core.position.PositionClock;
+import io.cellgate.replication.EntryId;
+import io.cellgate.replication.LogEntry;
+import io.cellgate.replication.ReplicatedLog;
+import io.cellgate.replication.log.EntryLog;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+
+/** The state of this copy that outlasts roles: its log, commit point, proofs and standing. */
+public final class LocalCopy {
+  private static final int MAX_PENDING_PROOFS = 1024;
+  private static final long MAX_ELIGIBLE_APPLY_LAG_NANOS = SECONDS.toNanos(2);
+
+  final List<String> copyIds;
+  final int index;
+  final long incarnation;
+  final EntryLog log;
+  final PositionClock clock;
+  final ConsensusHost host;
+  final ReplicatedLog.Listener listener;
+
+  private record PendingProof(long time, long index) {}
+
+  /** Entries of the current term's primary that were created after a time on this clock. */
+  private final Deque<PendingProof> pendingProofs = new ArrayDeque<>();
+
+  private PendingProof lastProof = new PendingProof(Long.MIN_VALUE, 0);
+
+  /** The first committed entry known to have been created after this process started. */
+  private long verifyingIndex = Long.MAX_VALUE;
+
+  private Standing standing;
+  private EntryId committed = EntryId.NONE;
+  private long announcedIndex;
+  private long appliedPosition;
+  private boolean draining;
+
+  /** Creates the copy {@code index} of {@code copyIds}, which are in order of preference. */
+  public LocalCopy(
+      List<String> copyIds,
+      int index,
+      EntryLog log,
+      PositionClock clock,
+      ConsensusHost host,
+      ReplicatedLog.Listener listener) {
+    this.copyIds = copyIds;
+    this.index = index;
+    this.incarnation = host.getRandom().nextLong();
+    this.log = log;
+    this.clock = clock;
+    this.host = host;
+    this.listener = listener;
+    this.standing = log.isInitialized() ? Standing.UNVERIFIED : Standing.EMPTY;
+    clock.observe(log.getLast().position());
+  }
+
+  int getCopyCount() {
+    return copyIds.size();
+  }
+
+  Standing getStanding() {
+    return standing;
+  }
+
+  public boolean isVerified() {
+    return standing == Standing.VERIFIED;
+  }
+
+  public void markVerified() {
+    standing = Standing.VERIFIED;
+    log.markInitialized();
+  }
+
+  public void acceptDataLoss() {
+    if (!isVerified()) {
+      standing = Standing.LOSS_ACCEPTED;
+    }
+  }
+
+  public boolean isDraining() {
+    return draining;
+  }
+
+  public void setDraining(boolean draining) {
+    this.draining = draining;
+  }
+
+  /** Returns whether this copy is willing to be primary, and could serve soon after an election. */
+  boolean isEligible() {
+    return !draining && committed.position() - appliedPosition <= MAX_ELIGIBLE_APPLY_LAG_NANOS;
+  }
+
+  public EntryId getCommitted() {
+    return committed;
+  }
+
+  /** Returns a committed entry to the state machine, which thereby shows how far it has applied. */
+  public LogEntry pullEntry(long entryIndex) {
+    if (entryIndex > committed.index()) {
+      throw new IllegalArgumentException(
+          "index %d is above the committed index %d".formatted(entryIndex, committed.index()));
+    }
+    LogEntry entry = log.getEntry(entryIndex);
+    appliedPosition = entry.position();
+    return entry;
+  }
+
+  /** Continues from {@code stored}, where the state machine stands at start or after a snapshot. */
+  public void resumeAfter(EntryId stored) {
+    log.skipTo(stored);
+    clock.observe(stored.position());
+    appliedPosition = stored.position();
+    if (stored.index() > committed.index()) {
+      committed = stored;
+    }
+  }
+
+  /** Records that the current primary created the entry {@code entryIndex} after {@code time}. */
+  void addProof(long time, long entryIndex) {
+    PendingProof latest = pendingProofs.isEmpty() ? lastProof : pendingProofs.getLast();
+    if (time > latest.time() && entryIndex > latest.index()) {
+      if (pendingProofs.size() == MAX_PENDING_PROOFS) {
+        pendingProofs.removeLast();
+      }
+      pendingProofs.addLast(new PendingProof(time, entryIndex));
+    }
+  }
+
+  /** Enters {@code term}, whose primary may replace the entries that pending proofs name. */
+  void startTerm(long term) {
+    log.setTerm(term);
+    pendingProofs.clear();
+  }
+
+  /** Records that the current primary's log is committed through {@code commitIndex}. */
+  void commitThrough(long commitIndex) {
+    if (commitIndex > committed.index()) {
+      committed = log.getId(commitIndex);
+    }
+    while (!pendingProofs.isEmpty() && pendingProofs.getFirst().index() <= commitIndex) {
+      lastProof = pendingProofs.removeFirst();
+      verifyingIndex = Math.min(verifyingIndex, lastProof.index());
+      listener.onFreshnessProof(lastProof.time(), lastProof.index());
+    }
+    if (!isVerified() && log.getDurable().index() >= verifyingIndex) {
+      // The disk must stop counting as empty first, or a power loss could find three empty ones.
+      log.markInitialized();
+      if (log.isInitialized()) {
+        markVerified();
+      }
+    }
+    if (committed.index() > announcedIndex) {
+      announcedIndex = committed.index();
+      listener.onCommit();
+    }
+  }
+}

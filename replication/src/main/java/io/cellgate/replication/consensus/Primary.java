@@ -1,0 +1,190 @@
+package io.cellgate.replication.consensus;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.cellgate.core.position.PositionClock;
+import io.cellgate.replication.EntryId;
+import io.cellgate.replication.LogEntry;
+import io.cellgate.replication.ReplicatedLog;
+import io.cellgate.replication.ReplicationOptions;
+import io.cellgate.replication.consensus.RaftMessage.Acknowledgement;
+import io.cellgate.replication.consensus.RaftMessage.Rejection;
+import io.cellgate.replication.log.ByteWindow;
+import io.cellgate.replication.log.EntryLog;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** This copy's role while it is the primary of one term. */
+final class Primary {
+  /** Shorter than the followers' promise, so that it holds if clock rates differ by up to 10%. */
+  private static final long USABLE_LEASE_NANOS = ReplicatedLog.LEASE_NANOS * 9 / 10;
+
+  private static final long QUORUM_TIMEOUT_NANOS = MILLISECONDS.toNanos(1200);
+  private static final long COMMIT_STALL_NANOS = MILLISECONDS.toNanos(500);
+  private static final long REQUESTED_ENTRY_INTERVAL_NANOS = MILLISECONDS.toNanos(5);
+  private static final long MAX_REQUEST_LEAD_NANOS = MILLISECONDS.toNanos(100);
+  private static final long PROOF_INTERVAL_NANOS = MILLISECONDS.toNanos(1);
+
+  /** Empty entries stop when this many entries are uncommitted, which bounds a stalled log. */
+  private static final int MAX_UNCOMMITTED_ENTRIES_WHILE_IDLE = 1000;
+
+  private static final byte[] EMPTY_PAYLOAD = new byte[0];
+
+  final long firstIndex;
+  final SuccessorPolicy successorPolicy;
+  private final LocalCopy copy;
+  private final EntryLog log;
+  private final long idleIntervalNanos;
+  private final List<FollowerProgress> followers;
+  private final Quorum matchIndexes;
+  private final Quorum leaseTimes;
+  private final ByteWindow uncommitted = new ByteWindow();
+  private long leaseExpiry = Long.MIN_VALUE;
+  private long quorumDeadline;
+  private long lastAppendTime;
+  private long nextProofTime = Long.MIN_VALUE;
+  private long commitStallTime;
+  private long requestedPosition;
+
+  /** Takes the role and appends the term's first entry. */
+  Primary(LocalCopy copy, ReplicationOptions options, long now) {
+    this.copy = copy;
+    this.log = copy.log;
+    this.idleIntervalNanos = options.idleIntervalNanos();
+    this.firstIndex = log.getLast().index() + 1;
+    this.followers =
+        IntStream.range(0, copy.getCopyCount())
+            .filter(index -> index != copy.index)
+            .mapToObj(index -> new FollowerProgress(copy, index, options, now))
+            .toList();
+    this.successorPolicy = new SuccessorPolicy(copy, followers, options);
+    this.matchIndexes = new Quorum(copy.getCopyCount());
+    this.leaseTimes = new Quorum(copy.getCopyCount());
+    this.quorumDeadline = now + QUORUM_TIMEOUT_NANOS;
+    this.commitStallTime = now + COMMIT_STALL_NANOS;
+    append(EMPTY_PAYLOAD, now);
+  }
+
+  LogEntry append(byte[] payload, long now) {
+    EntryId last = log.getLast();
+    long position = Math.max(copy.clock.getPosition(), last.position()) + 1;
+    copy.clock.observe(position);
+    LogEntry entry = new LogEntry(log.getTerm(), last.index() + 1, position, payload);
+    log.append(entry);
+    uncommitted.add(entry.index(), payload.length);
+    lastAppendTime = now;
+    if (now >= nextProofTime) {
+      copy.addProof(now, entry.index());
+      nextProofTime = now + PROOF_INTERVAL_NANOS;
+    }
+    for (FollowerProgress follower : followers) {
+      follower.creditNewEntry(entry);
+    }
+    return entry;
+  }
+
+  /**
+   * A requested position may come from a client's token, so a far one must not have a long effect.
+   */
+  static long limitRequest(long position, PositionClock clock) {
+    return Math.min(position, clock.getPosition() + MAX_REQUEST_LEAD_NANOS);
+  }
+
+  void requestEntryAbove(long position) {
+    requestedPosition = Math.max(requestedPosition, limitRequest(position, copy.clock));
+  }
+
+  void onAcknowledgement(int sender, Acknowledgement acknowledgement, long now) {
+    getFollower(sender).onAcknowledgement(acknowledgement, now);
+    matchIndexes.set(sender, acknowledgement.standing(), acknowledgement.matchIndex());
+    leaseTimes.set(sender, acknowledgement.standing(), acknowledgement.leaseTime());
+  }
+
+  void onRejection(int sender, Rejection rejection, long now) {
+    getFollower(sender).onRejection(rejection, now);
+  }
+
+  private FollowerProgress getFollower(int copyIndex) {
+    return followers.get(copyIndex < copy.index ? copyIndex : copyIndex - 1);
+  }
+
+  /** Renews the lease, commits, and sends what is due. Returns when to be polled again. */
+  long poll(long now) {
+    leaseTimes.set(copy.index, copy.getStanding(), now);
+    long leaseStart = leaseTimes.getValue();
+    leaseExpiry = Math.max(leaseExpiry, leaseStart + USABLE_LEASE_NANOS);
+    quorumDeadline = Math.max(quorumDeadline, leaseStart + QUORUM_TIMEOUT_NANOS);
+
+    matchIndexes.set(copy.index, copy.getStanding(), log.getDurable().index());
+    long commitIndex = limitCommit(matchIndexes.getValue());
+    if (commitIndex > copy.getCommitted().index()) {
+      commitStallTime = now + COMMIT_STALL_NANOS;
+      uncommitted.removeThrough(commitIndex);
+    }
+    copy.commitThrough(commitIndex);
+
+    if (now >= getEmptyEntryTime()) {
+      append(EMPTY_PAYLOAD, now);
+    }
+    long deadline = Math.min(getEmptyEntryTime(), now + FollowerProgress.HEARTBEAT_INTERVAL_NANOS);
+    for (FollowerProgress follower : followers) {
+      long conditionalIndex = matchIndexes.getValueAssuming(follower.index, Long.MAX_VALUE);
+      // When commits wait for a follower to catch up, limiting its rate only prolongs the outage.
+      follower.sendDue(limitCommit(conditionalIndex), !isCommitStalled(now), now);
+      deadline = Math.min(deadline, follower.getNextHeartbeatTime());
+    }
+    return deadline;
+  }
+
+  /**
+   * A commit also needs this copy's fsync, and counting copies only commits this term's entries.
+   */
+  private long limitCommit(long quorumIndex) {
+    long index = Math.min(quorumIndex, log.getDurable().index());
+    return index >= firstIndex ? index : 0;
+  }
+
+  private long getEmptyEntryTime() {
+    EntryId last = log.getLast();
+    long uncommittedCount = last.index() - Math.max(firstIndex, copy.getCommitted().index());
+    if (uncommittedCount >= MAX_UNCOMMITTED_ENTRIES_WHILE_IDLE) {
+      return Long.MAX_VALUE;
+    }
+    boolean requested = requestedPosition >= last.position();
+    return lastAppendTime + (requested ? REQUESTED_ENTRY_INTERVAL_NANOS : idleIntervalNanos);
+  }
+
+  boolean hasLease(long now) {
+    return now < leaseExpiry;
+  }
+
+  boolean hasLostQuorum(long now) {
+    return now >= quorumDeadline;
+  }
+
+  boolean isCommitStalled(long now) {
+    return now >= commitStallTime && copy.getCommitted().index() < log.getLast().index();
+  }
+
+  /** Returns whether this copy's disk is stalled, and the others could commit without it. */
+  boolean isBlockedByOwnDisk() {
+    return copy.host.isDiskStalled()
+        && matchIndexes.getValueAssuming(copy.index, Quorum.NONE) > log.getDurable().index();
+  }
+
+  long getUncommittedBytes() {
+    return uncommitted.getBytes();
+  }
+
+  /** Returns the lowest index after which a running follower still needs the log. */
+  long getNeededIndex(long now) {
+    return followers.stream()
+        .mapToLong(follower -> follower.getNeededIndex(now))
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  void cancelSnapshots() {
+    followers.forEach(FollowerProgress::cancelSnapshot);
+  }
+}

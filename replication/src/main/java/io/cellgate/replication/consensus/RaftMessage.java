@@ -1,0 +1,208 @@
+package io.cellgate.replication.consensus;
+
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.replication.EntryId;
+import io.cellgate.replication.LogEntry;
+import io.cellgate.transport.Message;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The messages between the copies of a shard. Any of them may be lost, delayed or repeated. */
+public sealed interface RaftMessage extends Message {
+  /** The wire tags. */
+  enum Type {
+    APPEND,
+    ACKNOWLEDGEMENT,
+    REJECTION,
+    NEWER_TERM,
+    VOTE_REQUEST,
+    VOTE_RESPONSE,
+    TAKE_OVER,
+    ENTRY_REQUEST
+  }
+
+  static RaftMessage readFrom(ByteReader reader) {
+    Type type = reader.readEnum(Type.values());
+    long term = reader.readVarLong();
+    return switch (type) {
+      case APPEND -> Append.readFrom(term, reader);
+      case ACKNOWLEDGEMENT -> Acknowledgement.readFrom(term, reader);
+      case REJECTION ->
+          new Rejection(term, reader.readVarInt(), reader.readVarLong(), reader.readVarLong());
+      case NEWER_TERM -> new NewerTerm(term);
+      case VOTE_REQUEST ->
+          new VoteRequest(
+              term,
+              reader.readEnum(VoteKind.values()),
+              reader.readLong(),
+              EntryId.readFrom(reader));
+      case VOTE_RESPONSE -> VoteResponse.readFrom(term, reader);
+      case TAKE_OVER -> new TakeOver(term, EntryId.readFrom(reader));
+      case ENTRY_REQUEST -> new EntryRequest(term, reader.readLong());
+    };
+  }
+
+  private static ByteWriter writeHeader(ByteWriter writer, Type type, long term) {
+    return writer.writeEnum(type).writeVarLong(term);
+  }
+
+  /** A time on the clock of one run of a follower's process. */
+  record Stamp(long incarnation, long time) {
+    void writeTo(ByteWriter writer) {
+      writer.writeLong(incarnation).writeLong(time);
+    }
+
+    static Stamp readFrom(ByteReader reader) {
+      return new Stamp(reader.readLong(), reader.readLong());
+    }
+  }
+
+  /** States that the primary created the entry {@code index} after it received {@code stamp}. */
+  record Proof(Stamp stamp, long index) {}
+
+  /**
+   * Entries, or with none a heartbeat or commit notification.
+   *
+   * @param epoch counts the primary's rewinds for this follower, to identify outdated rejections
+   * @param conditionalCommitIndex entries of this term through this index are committed as soon as
+   *     the recipient, if verified, has synced them
+   */
+  record Append(
+      long term,
+      int epoch,
+      long sendTime,
+      long previousTerm,
+      long previousIndex,
+      long commitIndex,
+      long conditionalCommitIndex,
+      @Nullable Proof proof,
+      List<LogEntry> entries)
+      implements RaftMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writeHeader(writer, Type.APPEND, term).writeVarInt(epoch).writeLong(sendTime);
+      writer.writeVarLong(previousTerm).writeVarLong(previousIndex);
+      writer.writeVarLong(commitIndex).writeVarLong(conditionalCommitIndex);
+      writer.writeBoolean(proof != null);
+      if (proof != null) {
+        proof.stamp().writeTo(writer);
+        writer.writeVarLong(proof.index());
+      }
+      writer.writeList(entries, LogEntry::writeTo);
+    }
+
+    static Append readFrom(long term, ByteReader reader) {
+      return new Append(
+          term,
+          reader.readVarInt(),
+          reader.readLong(),
+          reader.readVarLong(),
+          reader.readVarLong(),
+          reader.readVarLong(),
+          reader.readVarLong(),
+          reader.readBoolean() ? new Proof(Stamp.readFrom(reader), reader.readVarLong()) : null,
+          reader.readList(LogEntry::readFrom));
+    }
+  }
+
+  /**
+   * A follower's progress.
+   *
+   * @param matchIndex the follower has synced the primary's log through this index
+   * @param leaseTime the latest {@link Append#sendTime} received; it starts a lease
+   * @param eligible whether the follower is willing to become primary
+   */
+  record Acknowledgement(
+      long term, long matchIndex, long leaseTime, Stamp stamp, Standing standing, boolean eligible)
+      implements RaftMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writeHeader(writer, Type.ACKNOWLEDGEMENT, term).writeVarLong(matchIndex).writeLong(leaseTime);
+      stamp.writeTo(writer);
+      writer.writeEnum(standing).writeBoolean(eligible);
+    }
+
+    static Acknowledgement readFrom(long term, ByteReader reader) {
+      return new Acknowledgement(
+          term,
+          reader.readVarLong(),
+          reader.readLong(),
+          Stamp.readFrom(reader),
+          reader.readEnum(Standing.values()),
+          reader.readBoolean());
+    }
+  }
+
+  /** The follower lacks an append's previous entry. The hint is its last entry that may match. */
+  record Rejection(long term, int epoch, long hintTerm, long hintIndex) implements RaftMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writeHeader(writer, Type.REJECTION, term).writeVarInt(epoch);
+      writer.writeVarLong(hintTerm).writeVarLong(hintIndex);
+    }
+  }
+
+  /** Tells a primary that its term is over. */
+  record NewerTerm(long term) implements RaftMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writeHeader(writer, Type.NEWER_TERM, term);
+    }
+  }
+
+  /** The stages and causes of an election. */
+  enum VoteKind {
+    /** Asks whether a vote would be granted, and changes no term. */
+    PRE_VOTE,
+    VOTE,
+    /** A vote after the primary of the previous term has given up its lease. */
+    TRANSFER
+  }
+
+  /** Asks for a vote in {@code term}. */
+  record VoteRequest(long term, VoteKind kind, long incarnation, EntryId last)
+      implements RaftMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      last.writeTo(
+          writeHeader(writer, Type.VOTE_REQUEST, term).writeEnum(kind).writeLong(incarnation));
+    }
+  }
+
+  /** Answers {@code request}. {@code term} is the voter's. */
+  record VoteResponse(long term, VoteRequest request, boolean granted, Standing standing)
+      implements RaftMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      request.writeTo(writeHeader(writer, Type.VOTE_RESPONSE, term));
+      writer.writeBoolean(granted).writeEnum(standing);
+    }
+
+    static VoteResponse readFrom(long term, ByteReader reader) {
+      return new VoteResponse(
+          term,
+          (VoteRequest) RaftMessage.readFrom(reader),
+          reader.readBoolean(),
+          reader.readEnum(Standing.values()));
+    }
+  }
+
+  /**
+   * The primary of {@code term} has stepped down at {@code last}; the recipient is to succeed it.
+   */
+  record TakeOver(long term, EntryId last) implements RaftMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      last.writeTo(writeHeader(writer, Type.TAKE_OVER, term));
+    }
+  }
+
+  /** Asks the primary for an entry above {@code position}. */
+  record EntryRequest(long term, long position) implements RaftMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writeHeader(writer, Type.ENTRY_REQUEST, term).writeLong(position);
+    }
+  }
+}

@@ -1,0 +1,18 @@
+package io.cellgate.replication.consensus;
+
+/** How far a copy's disk can be trusted to hold everything that the copy has promised. */
+enum Standing {
+  /** Started on an empty disk, and not verified since. */
+  EMPTY("has an empty disk"),
+  /** Restarted on a disk that may have been restored from a backup. */
+  UNVERIFIED("has restarted and is unverified"),
+  /** Empty or unverified, but an operator has told it to count. */
+  LOSS_ACCEPTED("accepts data loss"),
+  VERIFIED("is verified");
+
+  final String description;
+
+  Standing(String description) {
+    this.description = description;
+  }
+}

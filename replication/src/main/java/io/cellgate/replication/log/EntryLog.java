@@ -1,0 +1,277 @@
+package io.cellgate.replication.log;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cellgate.replication.EntryId;
+import io.cellgate.replication.LogCorruptedException;
+import io.cellgate.replication.LogEntry;
+import io.cellgate.replication.ReplicationOptions;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The event loop's view of the log, which runs ahead of the disk. Changes take effect here at once,
+ * and {@link LogWriter} makes them durable in order.
+ *
+ * <p>{@code base.index < tailIndex <= durable.index + 1 <= last.index + 1}
+ */
+public final class EntryLog {
+  private static final int MAX_BATCH_BYTES = 1 << 20;
+
+  /** How much more log than usual is kept for a copy that is catching up. */
+  private static final int CATCH_UP_RETENTION_FACTOR = 16;
+
+  private final SegmentedLog segments;
+  private final ReplicationOptions options;
+
+  /** Maps an index to the term that holds from there to the next key. */
+  private final NavigableMap<Long, Long> terms;
+
+  /** The entries from {@code tailIndex} on. */
+  private final List<LogEntry> tail = new ArrayList<>();
+
+  private final ByteWindow unsynced = new ByteWindow();
+  private long tailIndex;
+  private long tailBytes;
+  private List<LogEntry> lastReadBlock = List.of();
+  private EntryId base;
+  private EntryId durable;
+  private EntryId last;
+  private HardState state;
+  private HardState durableState;
+
+  /**
+   * Recovers the log, and aligns it with a state machine that holds everything through {@code
+   * stored}.
+   */
+  public EntryLog(
+      SegmentedLog segments, ReplicationOptions options, EntryId stored, boolean createCluster)
+      throws IOException {
+    SegmentedLog.Recovered recovered = segments.recover(new HardState(0, createCluster));
+    this.segments = segments;
+    this.options = options;
+    terms = recovered.terms();
+    base = recovered.base();
+    last = recovered.last();
+    durable = last;
+    tailIndex = last.index() + 1;
+    durableState = recovered.state();
+    state = new HardState(Math.max(durableState.term(), stored.term()), durableState.initialized());
+    if (stored.index() < base.index()) {
+      throw new LogCorruptedException(
+          "the stored data ends at index %d, but the log starts after index %d"
+              .formatted(stored.index(), base.index()));
+    }
+    skipTo(stored);
+  }
+
+  public long getTerm() {
+    return state.term();
+  }
+
+  public void setTerm(long term) {
+    state = new HardState(term, state.initialized());
+  }
+
+  public long getDurableTerm() {
+    return durableState.term();
+  }
+
+  public boolean isTermDurable() {
+    return durableState.term() == state.term();
+  }
+
+  public boolean isInitialized() {
+    return durableState.initialized();
+  }
+
+  public void markInitialized() {
+    state = new HardState(state.term(), true);
+  }
+
+  /** Returns the entry before the first that the log holds. */
+  public EntryId getBase() {
+    return base;
+  }
+
+  public EntryId getDurable() {
+    return durable;
+  }
+
+  public EntryId getLast() {
+    return last;
+  }
+
+  public long getUnsyncedBytes() {
+    return unsynced.getBytes();
+  }
+
+  /** Returns the term of the entry {@code index}, from the base to the last entry. */
+  public long getTermAt(long index) {
+    return requireNonNull(terms.floorEntry(index)).getValue();
+  }
+
+  /** Returns whether the log has this entry. An entry below the base is taken to be the same. */
+  public boolean contains(long term, long index) {
+    return index < base.index() || (index <= last.index() && getTermAt(index) == term);
+  }
+
+  /**
+   * Returns the highest index through {@code maxIndex} whose term is at most {@code maxTerm}. A
+   * result below the base means that there is none.
+   */
+  public long findLastIndex(long maxTerm, long maxIndex) {
+    long index = Math.min(maxIndex, last.index());
+    while (index >= base.index() && getTermAt(index) > maxTerm) {
+      index = requireNonNull(terms.floorKey(index)) - 1;
+    }
+    return index;
+  }
+
+  public boolean isInMemory(long index) {
+    return index >= tailIndex;
+  }
+
+  public EntryId getId(long index) {
+    return index == base.index() ? base : getEntry(index).getId();
+  }
+
+  public LogEntry getEntry(long index) {
+    if (index <= base.index() || index > last.index()) {
+      throw new IllegalArgumentException(
+          "index %d is outside the log (%d, %d]".formatted(index, base.index(), last.index()));
+    }
+    if (isInMemory(index)) {
+      return tail.get((int) (index - tailIndex));
+    }
+    if (lastReadBlock.isEmpty()
+        || index < lastReadBlock.getFirst().index()
+        || index > lastReadBlock.getLast().index()) {
+      lastReadBlock = segments.read(index, tailIndex - 1);
+    }
+    return lastReadBlock.get((int) (index - lastReadBlock.getFirst().index()));
+  }
+
+  /**
+   * Returns about a megabyte at most of entries from {@code firstIndex}, which is above the base.
+   */
+  public List<LogEntry> getEntries(long firstIndex) {
+    if (!isInMemory(firstIndex)) {
+      return segments.read(firstIndex, tailIndex - 1);
+    }
+    int start = (int) (firstIndex - tailIndex);
+    int end = start;
+    for (long bytes = 0; end < tail.size() && bytes < MAX_BATCH_BYTES; end++) {
+      bytes += tail.get(end).getMemoryBytes();
+    }
+    return List.copyOf(tail.subList(start, end));
+  }
+
+  public void append(LogEntry entry) {
+    if (entry.index() != last.index() + 1
+        || entry.term() < last.term()
+        || entry.position() <= last.position()) {
+      throw new IllegalStateException(entry.getId() + " cannot follow " + last);
+    }
+    if (entry.term() != last.term()) {
+      terms.put(entry.index(), entry.term());
+    }
+    tail.add(entry);
+    tailBytes += entry.getMemoryBytes();
+    unsynced.add(entry.index(), entry.getMemoryBytes());
+    last = entry.getId();
+  }
+
+  /** Removes the entries above {@code index}. */
+  public void truncateAbove(long index) {
+    last = getId(index);
+    while (!tail.isEmpty() && tail.getLast().index() > index) {
+      tailBytes -= tail.removeLast().getMemoryBytes();
+    }
+    tailIndex = Math.min(tailIndex, index + 1);
+    terms.tailMap(index, false).clear();
+    unsynced.removeAbove(index);
+    lastReadBlock = List.of();
+    if (durable.index() > index) {
+      durable = last;
+    }
+  }
+
+  /**
+   * Restarts the log after {@code stored}, which the state machine holds durably, unless the log
+   * contains it. Whatever is dropped is either covered by {@code stored} or can never commit.
+   */
+  public void skipTo(EntryId stored) {
+    if (contains(stored.term(), stored.index())) {
+      return;
+    }
+    truncateAbove(base.index());
+    base = stored;
+    durable = stored;
+    last = stored;
+    tailIndex = stored.index() + 1;
+    terms.clear();
+    terms.put(stored.index(), stored.term());
+  }
+
+  /**
+   * Releases old segments.
+   *
+   * @param storedIndex the state machine holds everything through this index durably
+   * @param neededIndex another copy is catching up from this index
+   */
+  public void compact(long storedIndex, long neededIndex) {
+    long maxIndex = Math.min(storedIndex, durable.index());
+    EntryId boundary = segments.findBoundary(maxIndex, options.retainedBytes());
+    if (boundary.index() > neededIndex) {
+      advanceBase(segments.findBoundary(neededIndex, 0));
+      boundary =
+          segments.findBoundary(maxIndex, options.retainedBytes() * CATCH_UP_RETENTION_FACTOR);
+    }
+    advanceBase(boundary);
+  }
+
+  private void advanceBase(EntryId boundary) {
+    if (boundary.index() > base.index()) {
+      base = boundary;
+      terms.headMap(base.index(), false).clear();
+      terms.put(base.index(), base.term());
+      evictEntries();
+    }
+  }
+
+  /** Returns the next changes to write, or null if everything is durable. */
+  @Nullable WriteBatch createBatch() {
+    if (durable.index() == last.index() && durableState.equals(state)) {
+      return null;
+    }
+    return new WriteBatch(state, base, durable, getEntries(durable.index() + 1));
+  }
+
+  void markDurable(WriteBatch batch) {
+    durableState = batch.state();
+    EntryId written = batch.getLast();
+    // A truncation or snapshot during the write may have voided the batch's entries.
+    if (written.index() > durable.index() && contains(written.term(), written.index())) {
+      durable = written;
+      unsynced.removeThrough(written.index());
+    }
+    if (tailBytes > options.cachedBytes()) {
+      evictEntries();
+    }
+  }
+
+  /** Evicts a quarter more than needed, which amortizes shifting the list. */
+  private void evictEntries() {
+    int count = 0;
+    while (tailIndex <= base.index()
+        || (tailIndex <= durable.index() && tailBytes > options.cachedBytes() * 3 / 4)) {
+      tailBytes -= tail.get(count++).getMemoryBytes();
+      tailIndex++;
+    }
+    tail.subList(0, count).clear();
+  }
+}

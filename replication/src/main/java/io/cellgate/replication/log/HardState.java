@@ -1,0 +1,20 @@
+package io.cellgate.replication.log;
+
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.codec.ByteWriter;
+
+/**
+ * What a copy persists besides entries. There is no vote: a restarted copy never votes in the term
+ * that it recovers.
+ *
+ * @param initialized false from a start on an empty disk until the copy is first verified
+ */
+public record HardState(long term, boolean initialized) {
+  void writeTo(ByteWriter writer) {
+    writer.writeVarLong(term).writeBoolean(initialized);
+  }
+
+  static HardState readFrom(ByteReader reader) {
+    return new HardState(reader.readVarLong(), reader.readBoolean());
+  }
+}

@@ -1,0 +1,140 @@
+package io.cellgate.replication.peer;
+
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.replication.EntryId;
+import io.cellgate.replication.SnapshotStore;
+import io.cellgate.transport.Connection;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Receives one image at a time from a {@link SnapshotSender}, and installs it. */
+public final class SnapshotReceiver {
+  private final List<String> copyIds;
+  private final SnapshotStore store;
+  private final BiPredicate<Long, EntryId> acceptsSnapshot;
+  private final Consumer<EntryId> onInstalled;
+  private @Nullable Transfer active;
+
+  /**
+   * Creates a receiver.
+   *
+   * @param acceptsSnapshot tests the sender's term and the image's last entry, both at the offer
+   *     and just before the installation
+   */
+  public SnapshotReceiver(
+      List<String> copyIds,
+      SnapshotStore store,
+      BiPredicate<Long, EntryId> acceptsSnapshot,
+      Consumer<EntryId> onInstalled) {
+    this.copyIds = copyIds;
+    this.store = store;
+    this.acceptsSnapshot = acceptsSnapshot;
+    this.onInstalled = onInstalled;
+  }
+
+  public Connection.Handler accept(Connection connection) {
+    return new Transfer(connection);
+  }
+
+  private final class Transfer implements Connection.Handler {
+    private final Connection connection;
+    private final Deque<byte[]> chunks = new ArrayDeque<>();
+    private SnapshotStore.@Nullable Sink sink;
+    private long term;
+    private EntryId last = EntryId.NONE;
+    private boolean sinkBusy;
+    private boolean closed;
+
+    Transfer(Connection connection) {
+      this.connection = connection;
+    }
+
+    @Override
+    public void onMessage(ByteReader message) {
+      if (closed) {
+        return;
+      }
+      if (sink == null) {
+        onOffer(message.readVarLong(), EntryId.readFrom(message));
+      } else if (chunks.size() < SnapshotSender.MAX_UNACKNOWLEDGED_CHUNKS) {
+        chunks.addLast(message.readBytes());
+        advance();
+      } else {
+        close();
+      }
+    }
+
+    private void onOffer(long offerTerm, EntryId offerLast) {
+      term = offerTerm;
+      last = offerLast;
+      if (active != null
+          || !copyIds.contains(connection.getPeerId())
+          || !acceptsSnapshot.test(term, last)) {
+        close();
+        return;
+      }
+      active = this;
+      sink = store.openSink();
+      acknowledge();
+    }
+
+    /** Starts the sink's next operation, unless one is outstanding. */
+    private void advance() {
+      if (sink == null || sinkBusy) {
+        return;
+      }
+      if (closed) {
+        sink.abort();
+        releaseSink();
+      } else if (!chunks.isEmpty()) {
+        byte[] chunk = chunks.removeFirst();
+        if (chunk.length > 0) {
+          sinkBusy = true;
+          sink.writeChunk(chunk, this::finishWrite);
+        } else if (acceptsSnapshot.test(term, last)) {
+          sinkBusy = true;
+          sink.install(this::finishInstall);
+        } else {
+          close();
+        }
+      }
+    }
+
+    private void finishWrite() {
+      sinkBusy = false;
+      acknowledge();
+      advance();
+    }
+
+    private void finishInstall() {
+      releaseSink();
+      closed = true;
+      onInstalled.accept(last);
+      acknowledge();
+    }
+
+    private void releaseSink() {
+      sink = null;
+      active = null;
+    }
+
+    private void acknowledge() {
+      connection.send(writer -> writer.writeBoolean(true));
+    }
+
+    private void close() {
+      connection.close();
+      onClose();
+    }
+
+    @Override
+    public void onClose() {
+      closed = true;
+      advance();
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package io.cellgate.replication.peer;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.core.runtime.EventLoop;
+import io.cellgate.replication.EntryId;
+import io.cellgate.replication.ReplicationEnvironment;
+import io.cellgate.replication.SnapshotStore;
+import io.cellgate.replication.consensus.ConsensusHost;
+import io.cellgate.replication.consensus.RateLimiter;
+import io.cellgate.transport.Connection;
+import io.cellgate.transport.Service;
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * Streams the state machine's image to one follower, at a limited rate. It sends an offer (term and
+ * last entry), the chunks, and an empty chunk. The receiver acknowledges each of them once it has
+ * accepted, written or installed it, and closes the connection to refuse.
+ */
+public final class SnapshotSender implements ConsensusHost.SnapshotTransfer {
+  static final int MAX_UNACKNOWLEDGED_CHUNKS = 8;
+  private static final long THROTTLE_DELAY_NANOS = MILLISECONDS.toNanos(20);
+
+  /** Releases the image if the receiver's disk hangs. */
+  private static final long PROGRESS_TIMEOUT_NANOS = SECONDS.toNanos(120);
+
+  private final EventLoop loop;
+  private final SnapshotStore.Source source;
+  private final EntryId last;
+  private final RateLimiter limiter;
+  private final LongAdder sentBytes;
+  private final Connection connection;
+  private Cancellable timer = Cancellable.NONE;
+
+  /** The offer fills the window, so that no chunk is read for a receiver that refuses. */
+  private int windowSize = 1;
+
+  private int unacknowledgedCount = 1;
+  private boolean reading;
+  private boolean sentEnd;
+  private boolean installed;
+  private boolean finished;
+
+  public SnapshotSender(
+      ReplicationEnvironment environment,
+      SnapshotStore.Source source,
+      String receiverId,
+      long term,
+      long bytesPerSecond) {
+    this.loop = environment.loop();
+    this.source = source;
+    this.last = source.getLastEntry();
+    this.limiter = new RateLimiter(bytesPerSecond, loop.nanoTime());
+    this.sentBytes = environment.counters().getCounter("replication_snapshot_sent_bytes_total");
+    this.connection = environment.network().connect(receiverId, Service.SNAPSHOT, new Handler());
+    connection.send(writer -> last.writeTo(writer.writeVarLong(term)));
+    sendNextChunk();
+  }
+
+  private void sendNextChunk() {
+    if (finished || reading) {
+      return;
+    }
+    timer.cancel();
+    if (sentEnd || unacknowledgedCount >= windowSize) {
+      timer = loop.schedule(PROGRESS_TIMEOUT_NANOS, this::cancel);
+    } else if (limiter.hasCapacity(loop.nanoTime())) {
+      reading = true;
+      source.readChunk(this::onChunk);
+    } else {
+      timer = loop.schedule(THROTTLE_DELAY_NANOS, this::sendNextChunk);
+    }
+  }
+
+  private void onChunk(byte[] chunk) {
+    reading = false;
+    if (finished) {
+      source.close();
+      return;
+    }
+    connection.send(writer -> writer.writeBytes(chunk));
+    limiter.consume(chunk.length);
+    sentBytes.add(chunk.length);
+    unacknowledgedCount++;
+    sentEnd = chunk.length == 0;
+    sendNextChunk();
+  }
+
+  @Override
+  public long getLastIndex() {
+    return last.index();
+  }
+
+  @Override
+  public boolean isInstalled() {
+    return installed;
+  }
+
+  @Override
+  public boolean isFinished() {
+    return finished;
+  }
+
+  @Override
+  public void cancel() {
+    if (!finished) {
+      finished = true;
+      timer.cancel();
+      connection.close();
+      if (!reading) {
+        source.close();
+      }
+    }
+  }
+
+  private final class Handler implements Connection.Handler {
+    @Override
+    public void onMessage(ByteReader acknowledgement) {
+      windowSize = MAX_UNACKNOWLEDGED_CHUNKS;
+      unacknowledgedCount--;
+      if (sentEnd && unacknowledgedCount == 0) {
+        installed = true;
+        cancel();
+      }
+      sendNextChunk();
+    }
+
+    @Override
+    public void onClose() {
+      cancel();
+    }
+  }
+}
