@@ -24,7 +24,9 @@ public final class TextFormat {
     if (type.kind() == TypeKind.BIT) {
       return new byte[] {((Long) value).byteValue()};
     }
-    return value instanceof byte[] bytes ? bytes : formatString(type, value).getBytes(UTF_8);
+    return type.getFamily() == TypeFamily.BYTES
+        ? toBytes(value)
+        : formatString(type, value).getBytes(UTF_8);
   }
 
   /** Formats {@code value} with the scale of {@code type}. */

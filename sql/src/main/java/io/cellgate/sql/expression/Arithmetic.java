@@ -1,0 +1,190 @@
+package io.cellgate.sql.expression;
+
+import io.cellgate.core.error.DatabaseException;
+import io.cellgate.sql.SqlError;
+import io.cellgate.sql.type.Numbers;
+import io.cellgate.sql.type.SqlType;
+import io.cellgate.sql.type.TypeKind;
+import io.cellgate.sql.type.Values;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.function.BinaryOperator;
+import java.util.function.DoubleBinaryOperator;
+import java.util.function.LongBinaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Numeric operators and functions. A result outside its type's range is error 1690. */
+final class Arithmetic {
+  /** How many digits a division adds to the dividend's scale: MySQL's div_precision_increment. */
+  static final int DIVISION_SCALE_INCREMENT = 4;
+
+  /** MySQL computes decimals in words of this many digits. */
+  private static final int WORD_DIGITS = 9;
+
+  private static final int MAX_INTERMEDIATE_SCALE = 8 * WORD_DIGITS;
+  private static final int MAX_DOUBLE_EXPONENT = 308;
+
+  private Arithmetic() {}
+
+  static Object add(Call call, Object[] values) {
+    return compute(call, values, Math::addExact, BigDecimal::add, Double::sum);
+  }
+
+  static Object subtract(Call call, Object[] values) {
+    return compute(
+        call, values, Math::subtractExact, BigDecimal::subtract, (left, right) -> left - right);
+  }
+
+  static Object multiply(Call call, Object[] values) {
+    return compute(
+        call, values, Math::multiplyExact, BigDecimal::multiply, (left, right) -> left * right);
+  }
+
+  static @Nullable Object divide(Call call, Object[] values) {
+    if (!Values.isTrue(values[1])) {
+      return null;
+    }
+    return call.type().kind() == TypeKind.DOUBLE
+        ? checkRange(call, Numbers.toDouble(values[0]) / Numbers.toDouble(values[1]))
+        : checkRange(
+            call, divideDecimals(Numbers.toDecimal(values[0]), Numbers.toDecimal(values[1])));
+  }
+
+  /** Keeps the digits that MySQL keeps, so that 1/3*3 is 1.0000 although 1/3 is 0.3333. */
+  static BigDecimal divideDecimals(BigDecimal dividend, BigDecimal divisor) {
+    int dividendScale = Math.max(0, dividend.scale());
+    int divisorScale = Math.max(0, divisor.scale());
+    int wordCount =
+        Math.max(
+            Math.ceilDiv(dividendScale, WORD_DIGITS) + Math.ceilDiv(divisorScale, WORD_DIGITS),
+            Math.ceilDiv(dividendScale + divisorScale + DIVISION_SCALE_INCREMENT, WORD_DIGITS));
+    return dividend.divide(divisor, wordCount * WORD_DIGITS, RoundingMode.DOWN);
+  }
+
+  static @Nullable Object divideToInteger(Call call, Object[] values) {
+    return Values.isTrue(values[1])
+        ? checkRange(
+            call,
+            Numbers.toDecimal(values[0]).divide(Numbers.toDecimal(values[1]), 0, RoundingMode.DOWN))
+        : null;
+  }
+
+  static @Nullable Object getRemainder(Call call, Object[] values) {
+    return Values.isTrue(values[1])
+        ? compute(
+            call,
+            values,
+            (left, right) -> left % right,
+            BigDecimal::remainder,
+            (left, right) -> left % right)
+        : null;
+  }
+
+  static Object requireNonzero(Call call, Object[] values) {
+    if (!Values.isTrue(values[0])) {
+      throw SqlError.DIVISION_BY_ZERO.toException("Division by 0");
+    }
+    return values[0];
+  }
+
+  static Object negate(Call call, Object[] values) {
+    return subtract(call, new Object[] {0L, values[0]});
+  }
+
+  static Object getAbsoluteValue(Call call, Object[] values) {
+    return compute(
+        call,
+        new Object[] {0L, values[0]},
+        (_, value) -> Math.absExact(value),
+        (_, value) -> value.abs(),
+        (_, value) -> Math.abs(value));
+  }
+
+  /** Rounds the first value to the number of digits in the second, or to an integer. */
+  static Object round(Call call, Object[] values, RoundingMode mode) {
+    int digits =
+        Math.clamp(
+            values.length > 1 ? (Long) values[1] : 0, -MAX_DOUBLE_EXPONENT, MAX_DOUBLE_EXPONENT);
+    if (call.type().kind() != TypeKind.DOUBLE) {
+      return checkRange(
+          call, Numbers.toDecimal(values[0]).setScale(Math.min(digits, SqlType.MAX_SCALE), mode));
+    }
+    double value = Numbers.toDouble(values[0]);
+    double factor = BigDecimal.ONE.scaleByPowerOfTen(Math.abs(digits)).doubleValue();
+    double scaled = digits < 0 ? value / factor : value * factor;
+    if (Double.isInfinite(scaled)) {
+      return value;
+    }
+    RoundingMode doubleMode = mode == RoundingMode.HALF_UP ? RoundingMode.HALF_EVEN : mode;
+    double rounded = new BigDecimal(scaled).setScale(0, doubleMode).doubleValue();
+    return checkRange(call, digits < 0 ? rounded * factor : rounded / factor);
+  }
+
+  static Object raiseToPower(Call call, Object[] values) {
+    return checkRange(
+        call, StrictMath.pow(Numbers.toDouble(values[0]), Numbers.toDouble(values[1])));
+  }
+
+  static @Nullable Object getSquareRoot(Call call, Object[] values) {
+    double value = Numbers.toDouble(values[0]);
+    return value < 0 ? null : checkRange(call, Math.sqrt(value));
+  }
+
+  static Evaluator createBitOperator(LongBinaryOperator operator) {
+    return Evaluator.propagateNull((_, values) ->
+        Numbers.fromUnsignedBits(
+            operator.applyAsLong(
+                Conversions.toBits(values[0], true), Conversions.toBits(values[1], true))));
+  }
+
+  private static Object compute(
+      Call call,
+      Object[] values,
+      LongBinaryOperator onLongs,
+      BinaryOperator<BigDecimal> onDecimals,
+      DoubleBinaryOperator onDoubles) {
+    if (call.type().kind() == TypeKind.DOUBLE) {
+      return checkRange(
+          call, onDoubles.applyAsDouble(Numbers.toDouble(values[0]), Numbers.toDouble(values[1])));
+    }
+    if (call.type().equals(SqlType.BIGINT)
+        && values[0] instanceof Long left
+        && values[1] instanceof Long right) {
+      try {
+        return onLongs.applyAsLong(left, right);
+      } catch (ArithmeticException _) {
+        throw createOutOfRangeError(call);
+      }
+    }
+    return checkRange(
+        call, onDecimals.apply(Numbers.toDecimal(values[0]), Numbers.toDecimal(values[1])));
+  }
+
+  private static Object checkRange(Call call, double result) {
+    if (!Double.isFinite(result)) {
+      throw createOutOfRangeError(call);
+    }
+    return result;
+  }
+
+  private static Object checkRange(Call call, BigDecimal result) {
+    if (call.type().kind() == TypeKind.DECIMAL) {
+      if (result.signum() != 0 && result.precision() - result.scale() > SqlType.MAX_PRECISION) {
+        throw createOutOfRangeError(call);
+      }
+      return result.setScale(
+          Math.clamp(result.scale(), 0, MAX_INTERMEDIATE_SCALE), RoundingMode.DOWN);
+    }
+    if (!Numbers.isInRange(call.type(), result)) {
+      throw createOutOfRangeError(call);
+    }
+    return Numbers.toIntegerValue(result.setScale(0, RoundingMode.UNNECESSARY));
+  }
+
+  private static DatabaseException createOutOfRangeError(Call call) {
+    return SqlError.RESULT_OUT_OF_RANGE.toException(
+        "%s%s value is out of range in %s"
+            .formatted(
+                call.type().kind(), call.type().unsigned() ? " UNSIGNED" : "", call.operator()));
+  }
+}

@@ -1,0 +1,117 @@
+package io.cellgate.sql.expression;
+
+import io.cellgate.sql.SqlError;
+import io.cellgate.sql.type.Numbers;
+import io.cellgate.sql.type.Row;
+import io.cellgate.sql.type.SqlType;
+import io.cellgate.sql.type.TypeFamily;
+import io.cellgate.sql.type.TypeKind;
+import java.util.List;
+
+/** Derives the result types of numeric operators and functions. */
+final class ArithmeticBinder {
+  private final Coercions coercions;
+
+  ArithmeticBinder(Coercions coercions) {
+    this.coercions = coercions;
+  }
+
+  Call bindArithmetic(
+      Operator operator, BoundExpression leftOperand, BoundExpression rightOperand) {
+    BoundExpression left = coercions.toNumber(leftOperand);
+    BoundExpression right = coercions.toNumber(rightOperand);
+    boolean isDivision =
+        operator == Operator.DIVIDE
+            || operator == Operator.INTEGER_DIVIDE
+            || operator == Operator.MODULO;
+    return Call.of(
+        operator,
+        getResultType(operator, left.type(), right.type()),
+        left,
+        isDivision && coercions.isStrict()
+            ? Call.of(Operator.REQUIRE_NONZERO, right.type(), right)
+            : right);
+  }
+
+  Call bindBitOperator(Operator operator, BoundExpression left, BoundExpression right) {
+    for (BoundExpression operand : List.of(left, right)) {
+      TypeFamily family = operand.type().getFamily();
+      if (!family.isExactNumber()
+          && family != TypeFamily.NULL
+          && !Coercions.isHexadecimal(operand)) {
+        throw SqlError.unsupported("bit operators on " + operand.type().kind());
+      }
+    }
+    return Call.of(
+        operator, SqlType.UNSIGNED_BIGINT, coercions.toNumber(left), coercions.toNumber(right));
+  }
+
+  Call bindNegation(BoundExpression operand) {
+    BoundExpression number = coercions.toNumber(operand);
+    SqlType type = widenType(number.type());
+    if (type.equals(SqlType.UNSIGNED_BIGINT)) {
+      type =
+          number.isConstant() && !(number instanceof Call) ? SqlType.ofDecimal(0) : SqlType.BIGINT;
+    }
+    return Call.of(Operator.NEGATE, type, number);
+  }
+
+  Call bindAbsoluteValue(BoundExpression operand) {
+    BoundExpression number = coercions.toNumber(operand);
+    return Call.of(Operator.ABS, widenType(number.type()), number);
+  }
+
+  /** Binds ROUND, TRUNCATE, FLOOR or CEILING to {@code digits} after the point. */
+  Call bindRounding(Operator operator, BoundExpression operand, BoundExpression digits) {
+    if (operand.type().getFamily().isTemporal()) {
+      throw SqlError.unsupported("rounding dates and times");
+    }
+    BoundExpression number = coercions.toNumber(operand);
+    BoundExpression count = coercions.toLong(digits);
+    SqlType type = widenType(number.type());
+    if (type.kind() == TypeKind.DECIMAL) {
+      type = SqlType.ofDecimal(Math.clamp(evaluateLiteral(count), 0, SqlType.MAX_SCALE));
+    }
+    return Call.of(operator, type, number, count);
+  }
+
+  /** Returns the value of an argument that determines a result type, and so must be known now. */
+  static long evaluateLiteral(BoundExpression argument) {
+    if (!isLiteral(argument)) {
+      throw SqlError.unsupported("a number of digits that is not a literal");
+    }
+    Object value = argument.evaluate(Row.EMPTY, new Object[0]);
+    return value == null ? 0 : Numbers.toSaturatedLong(value);
+  }
+
+  private static boolean isLiteral(BoundExpression expression) {
+    return expression instanceof Constant
+        || (expression instanceof Call call
+            && call.operands().stream().allMatch(ArithmeticBinder::isLiteral));
+  }
+
+  private static SqlType widenType(SqlType number) {
+    return getResultType(Operator.ADD, number, number);
+  }
+
+  private static SqlType getResultType(Operator operator, SqlType left, SqlType right) {
+    boolean isUnsigned = left.unsigned() || (right.unsigned() && operator != Operator.MODULO);
+    SqlType integerType = isUnsigned ? SqlType.UNSIGNED_BIGINT : SqlType.BIGINT;
+    if (operator == Operator.INTEGER_DIVIDE) {
+      return integerType;
+    }
+    if (!left.getFamily().isExactNumber() || !right.getFamily().isExactNumber()) {
+      return SqlType.DOUBLE;
+    }
+    if (operator == Operator.DIVIDE) {
+      return SqlType.ofDecimal(left.scale() + Arithmetic.DIVISION_SCALE_INCREMENT);
+    }
+    if (left.kind() != TypeKind.DECIMAL && right.kind() != TypeKind.DECIMAL) {
+      return integerType;
+    }
+    return SqlType.ofDecimal(
+        operator == Operator.MULTIPLY
+            ? left.scale() + right.scale()
+            : Math.max(left.scale(), right.scale()));
+  }
+}

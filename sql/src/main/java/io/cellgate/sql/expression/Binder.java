@@ -1,0 +1,226 @@
+package io.cellgate.sql.expression;
+
+import io.cellgate.sql.SqlError;
+import io.cellgate.sql.ast.Expression;
+import io.cellgate.sql.ast.Literal;
+import io.cellgate.sql.ast.TypeName;
+import io.cellgate.sql.type.Collation;
+import io.cellgate.sql.type.Literals;
+import io.cellgate.sql.type.SqlType;
+import io.cellgate.sql.type.TypeFamily;
+import io.cellgate.sql.type.TypeKind;
+import io.cellgate.sql.type.TypeNames;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Turns syntax into typed expressions. What it does not implement is error 1235. */
+public final class Binder {
+  private static final Constant DEFAULT_ESCAPE = Constant.of("\\");
+
+  private final Scope scope;
+  private final Coercions coercions;
+  private final ComparisonBinder comparisons;
+  private final ArithmeticBinder arithmetic;
+  private final FunctionBinder functions;
+
+  /** Creates a binder for a statement that only reads. */
+  public Binder(Scope scope) {
+    this(scope, false);
+  }
+
+  /**
+   * Creates a binder.
+   *
+   * @param strict whether division by zero and malformed numbers and dates are errors, as they are
+   *     in INSERT, UPDATE and DELETE
+   */
+  public Binder(Scope scope, boolean strict) {
+    this.scope = scope;
+    coercions = new Coercions(strict);
+    comparisons = new ComparisonBinder(coercions);
+    arithmetic = new ArithmeticBinder(coercions);
+    functions = new FunctionBinder(scope, coercions, comparisons, arithmetic);
+  }
+
+  public BoundExpression bind(Expression node) {
+    BoundExpression resolved = scope.resolve(node);
+    BoundExpression bound = resolved != null ? resolved : bindSyntax(node);
+    return bound.type().equals(SqlType.HEXADECIMAL)
+        ? coercions.convert(bound, SqlType.BYTES)
+        : bound;
+  }
+
+  /** Binds an expression whose value goes to {@link Values#isTrue}. */
+  public BoundExpression bindCondition(Expression node) {
+    return coercions.toNumber(bind(node));
+  }
+
+  /** Binds an expression whose value goes to {@link Assignment#convert} for {@code columnType}. */
+  public BoundExpression bindAssignment(Expression node, SqlType columnType) {
+    BoundExpression value = bind(node);
+    SqlType type = value.type();
+    TypeFamily columnFamily = columnType.getFamily();
+    if (columnFamily.isNumber()
+        && (type.kind() == TypeKind.ENUM || Coercions.isHexadecimal(value))) {
+      return coercions.toNumber(value);
+    }
+    if (type.getFamily().isTemporal() && columnFamily.isNumber()) {
+      return coercions.toNumber(value);
+    }
+    // Only the expression's type knows how many fractional digits its text has.
+    boolean hasScale = type.kind() == TypeKind.DECIMAL || type.getFamily().isTemporal();
+    if (hasScale && columnFamily.isStringOrBytes() && columnType.kind() != TypeKind.ENUM) {
+      return coercions.toText(value);
+    }
+    return value;
+  }
+
+  BoundExpression bindNumber(Expression node) {
+    return coercions.toNumber(bind(node));
+  }
+
+  private BoundExpression bindSyntax(Expression node) {
+    return switch (node) {
+      case Literal literal -> Constant.of(Literals.toValue(literal));
+      case Expression.Unary unary -> bindUnary(unary);
+      case Expression.Binary binary -> bindBinary(binary);
+      case Expression.And and -> bindLogic(Operator.AND, and.operands());
+      case Expression.Or or -> bindLogic(Operator.OR, or.operands());
+      case Expression.In in ->
+          comparisons.bindIn(
+              bindRow(in.operand()), in.candidates().stream().map(this::bindRow).toList());
+      case Expression.Between between -> bindBetween(between);
+      case Expression.Like like -> bindLike(like);
+      case Expression.Case caseNode -> bindCase(caseNode);
+      case Expression.Cast cast -> bindCast(bind(cast.operand()), cast.type());
+      case Expression.Collate collate -> bindCollate(collate);
+      case Expression.Call call -> functions.bindCall(call.name(), bindArguments(call));
+      case Expression.Column column ->
+          throw SqlError.UNKNOWN_COLUMN.toException("Unknown column '" + column.name() + "'");
+      case Expression.Aggregate _ ->
+          throw SqlError.INVALID_AGGREGATE_USE.toException("Invalid use of group function");
+      case Expression.Row _ ->
+          throw SqlError.OPERAND_COLUMN_COUNT.toException("Operand should contain 1 column(s)");
+      case Expression.Subquery _ -> throw SqlError.unsupported("subqueries");
+      default -> throw SqlError.unsupported(node.getClass().getSimpleName() + " in this clause");
+    };
+  }
+
+  /** An interval becomes two arguments: its amount, and then its unit. */
+  private List<BoundExpression> bindArguments(Expression.Call call) {
+    List<BoundExpression> arguments = new ArrayList<>();
+    for (Expression argument : call.arguments()) {
+      if (argument instanceof Expression.Interval interval
+          && DateFunctionBinder.acceptsInterval(call.name())) {
+        arguments.add(bind(interval.amount()));
+        arguments.add(Constant.of(interval.unit()));
+      } else {
+        arguments.add(bind(argument));
+      }
+    }
+    return arguments;
+  }
+
+  private List<BoundExpression> bindRow(Expression node) {
+    return node instanceof Expression.Row row
+        ? row.elements().stream().map(this::bind).toList()
+        : List.of(bind(node));
+  }
+
+  private Call bindLogic(Operator operator, List<Expression> operands) {
+    return new Call(operator, SqlType.BOOLEAN, operands.stream().map(this::bindCondition).toList());
+  }
+
+  private BoundExpression bindUnary(Expression.Unary unary) {
+    return switch (unary.operator()) {
+      case NOT, IS_TRUE, IS_FALSE ->
+          bindLogic(Operator.valueOf(unary.operator().name()), List.of(unary.operand()));
+      case IS_NULL -> Call.of(Operator.IS_NULL, SqlType.BOOLEAN, bind(unary.operand()));
+      case NEGATE -> arithmetic.bindNegation(bind(unary.operand()));
+      case BIT_NOT ->
+          arithmetic.bindBitOperator(Operator.BIT_XOR, bind(unary.operand()), Constant.of(-1L));
+    };
+  }
+
+  private BoundExpression bindBinary(Expression.Binary binary) {
+    Operator operator = Operator.valueOf(binary.operator().name());
+    return switch (binary.operator()) {
+      case EQUAL, NULL_SAFE_EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL ->
+          comparisons.bindRowComparison(operator, bindRow(binary.left()), bindRow(binary.right()));
+      case ADD, SUBTRACT, MULTIPLY, DIVIDE, INTEGER_DIVIDE, MODULO ->
+          arithmetic.bindArithmetic(operator, bind(binary.left()), bind(binary.right()));
+      case BIT_AND, BIT_OR, BIT_XOR, SHIFT_LEFT, SHIFT_RIGHT ->
+          arithmetic.bindBitOperator(operator, bind(binary.left()), bind(binary.right()));
+      case XOR -> bindLogic(operator, List.of(binary.left(), binary.right()));
+    };
+  }
+
+  private Call bindBetween(Expression.Between between) {
+    BoundExpression operand = comparisons.countRepetition(bind(between.operand()));
+    return Call.of(
+        Operator.AND,
+        SqlType.BOOLEAN,
+        comparisons.bindComparison(Operator.GREATER_OR_EQUAL, operand, bind(between.low())),
+        comparisons.bindComparison(Operator.LESS_OR_EQUAL, operand, bind(between.high())));
+  }
+
+  private Call bindLike(Expression.Like like) {
+    List<BoundExpression> strings =
+        coercions.toStrings(List.of(bind(like.operand()), bind(like.pattern())));
+    BoundExpression escape =
+        like.escape() == null ? DEFAULT_ESCAPE : coercions.toText(bind(like.escape()));
+    return Call.of(Operator.LIKE, SqlType.BOOLEAN, strings.getFirst(), strings.getLast(), escape);
+  }
+
+  private BoundExpression bindCase(Expression.Case caseNode) {
+    BoundExpression operand = caseNode.operand() == null ? null : bind(caseNode.operand());
+    List<BoundExpression> conditions = new ArrayList<>();
+    List<BoundExpression> results = new ArrayList<>();
+    for (Expression.When branch : caseNode.branches()) {
+      BoundExpression condition = bind(branch.condition());
+      conditions.add(
+          operand == null
+              ? condition
+              : comparisons.bindComparison(
+                  Operator.EQUAL, comparisons.countRepetition(operand), condition));
+      results.add(bind(branch.result()));
+    }
+    results.add(bind(caseNode.otherwise() == null ? Literal.NULL : caseNode.otherwise()));
+    return functions.bindCase(conditions, results);
+  }
+
+  private Call bindCollate(Expression.Collate collate) {
+    SqlType type = SqlType.ofString(Collation.forName(collate.collation()));
+    return Call.of(Operator.COLLATE, type, bind(collate.operand()));
+  }
+
+  private Call bindCast(BoundExpression operand, TypeName name) {
+    Collation collation =
+        name.collation() != null
+            ? Collation.forName(name.collation())
+            : Collation.forCharacterSet(
+                name.characterSet() == null ? "utf8mb4" : name.characterSet());
+    boolean isString = name.name().equals("CHAR") || name.name().equals("BINARY");
+    SqlType type =
+        isString && name.arguments().isEmpty()
+            ? SqlType.ofString(name.name().equals("BINARY") ? Collation.BINARY : collation)
+            : TypeNames.resolve(
+                name.name(), name.arguments(), name.unsigned(), name.members(), collation);
+    boolean isCastType =
+        switch (type.kind()) {
+          case BIGINT, DECIMAL, FLOAT, DOUBLE, DATE, TIME, DATETIME, JSON -> true;
+          default -> isString;
+        };
+    if (!isCastType) {
+      throw SqlError.unsupported("CAST to " + name.name());
+    }
+    Coercions.checkConvertible(operand.type(), type);
+    boolean isNumeric =
+        type.getFamily().isNumber()
+            && (operand.type().kind() == TypeKind.ENUM || Coercions.isHexadecimal(operand));
+    return Call.of(
+        coercions.isStrict() ? Operator.STRICT_CAST : Operator.CAST,
+        type,
+        isNumeric ? coercions.toNumber(operand) : operand);
+  }
+}

@@ -1,0 +1,73 @@
+package io.cellgate.sql.expression;
+
+import io.cellgate.sql.SqlError;
+import io.cellgate.sql.type.Collation;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.BinaryOperator;
+
+/** Chooses the collation of an operation on strings by MySQL's coercibility rules. */
+final class CollationResolution {
+  /** Where a collation comes from, strongest first. */
+  private enum Derivation {
+    EXPLICIT,
+    COLUMN,
+    LITERAL,
+    NOT_A_STRING
+  }
+
+  private CollationResolution() {}
+
+  static Collation resolve(List<BoundExpression> operands) {
+    Collation result = Collation.DEFAULT;
+    Derivation strongest = Derivation.NOT_A_STRING;
+    for (BoundExpression operand : operands) {
+      Derivation derivation = getDerivation(operand);
+      if (derivation.compareTo(strongest) < 0) {
+        strongest = derivation;
+        result = operand.type().collation();
+      } else if (derivation == strongest && derivation != Derivation.NOT_A_STRING) {
+        result = resolveTie(result, operand.type().collation(), derivation);
+      }
+    }
+    return result;
+  }
+
+  private static Collation resolveTie(Collation left, Collation right, Derivation derivation) {
+    if (left == Collation.BINARY || right == Collation.BINARY) {
+      return Collation.BINARY;
+    }
+    if (left == right) {
+      return left;
+    }
+    if (derivation == Derivation.EXPLICIT || left.isCaseSensitive() == right.isCaseSensitive()) {
+      throw SqlError.COLLATION_MISMATCH.toException(
+          "Illegal mix of collations "
+              + left.getName()
+              + " and "
+              + right.getName()
+              + "; add COLLATE");
+    }
+    return left.isCaseSensitive() ? left : right;
+  }
+
+  private static Derivation getDerivation(BoundExpression expression) {
+    if (!expression.type().getFamily().isStringOrBytes()) {
+      return Derivation.NOT_A_STRING;
+    }
+    return switch (expression) {
+      case ColumnSlot _ -> Derivation.COLUMN;
+      case Constant _, ParameterSlot _ -> Derivation.LITERAL;
+      case Call call ->
+          switch (call.operator()) {
+            case COLLATE -> Derivation.EXPLICIT;
+            case CAST, STRICT_CAST -> Derivation.COLUMN;
+            case HEX, UNHEX, DATE_FORMAT, DATE_ADD, JSON_UNQUOTE -> Derivation.LITERAL;
+            default ->
+                call.operands().stream()
+                    .map(CollationResolution::getDerivation)
+                    .reduce(Derivation.LITERAL, BinaryOperator.minBy(Comparator.naturalOrder()));
+          };
+    };
+  }
+}

@@ -1,0 +1,158 @@
+package io.cellgate.sql.expression;
+
+import io.cellgate.sql.SqlError;
+import io.cellgate.sql.type.SqlType;
+import io.cellgate.sql.type.TypeFamily;
+import io.cellgate.sql.type.TypeKind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Binds comparisons. An operand whose own order or equality is not that of the comparison is
+ * wrapped in a conversion, so a planner may seek and route on any bare {@link ColumnSlot}.
+ */
+final class ComparisonBinder {
+  /** Rewrites repeat operands, and nested ones would otherwise grow exponentially. */
+  private static final int MAX_REPEATED_NODES = 100_000;
+
+  private final Coercions coercions;
+  private int repeatedNodeCount;
+
+  ComparisonBinder(Coercions coercions) {
+    this.coercions = coercions;
+  }
+
+  Call bindComparison(Operator operator, BoundExpression left, BoundExpression right) {
+    boolean isEquality = operator == Operator.EQUAL || operator == Operator.NULL_SAFE_EQUAL;
+    return Call.of(
+        operator,
+        SqlType.BOOLEAN,
+        convertOperand(left, right, isEquality),
+        convertOperand(right, left, isEquality));
+  }
+
+  /** Binds (a, b) op (c, d), where each list has the elements of one row. */
+  Call bindRowComparison(
+      Operator operator, List<BoundExpression> left, List<BoundExpression> right) {
+    if (left.size() != right.size()) {
+      throw SqlError.OPERAND_COLUMN_COUNT.toException(
+          "Operand should contain " + left.size() + " column(s)");
+    }
+    int lastIndex = left.size() - 1;
+    if (operator == Operator.EQUAL
+        || operator == Operator.NULL_SAFE_EQUAL
+        || operator == Operator.NOT_EQUAL) {
+      return combine(
+          operator == Operator.NOT_EQUAL ? Operator.OR : Operator.AND,
+          IntStream.rangeClosed(0, lastIndex)
+              .mapToObj(index -> bindComparison(operator, left.get(index), right.get(index)))
+              .toList());
+    }
+    boolean isLess = operator == Operator.LESS || operator == Operator.LESS_OR_EQUAL;
+    List<Call> alternatives = new ArrayList<>();
+    List<Call> equalities = new ArrayList<>();
+    for (int index = 0; index <= lastIndex; index++) {
+      Operator order = index == lastIndex ? operator : isLess ? Operator.LESS : Operator.GREATER;
+      List<Call> conditions = new ArrayList<>(equalities);
+      conditions.forEach(this::countRepetition);
+      conditions.add(bindComparison(order, left.get(index), right.get(index)));
+      alternatives.add(combine(Operator.AND, conditions));
+      equalities.add(bindComparison(Operator.EQUAL, left.get(index), right.get(index)));
+    }
+    return combine(Operator.OR, alternatives);
+  }
+
+  /**
+   * Binds IN; it becomes an OR if the operand is a row, or its conversion depends on the candidate.
+   */
+  Call bindIn(List<BoundExpression> operand, List<List<BoundExpression>> candidates) {
+    List<Call> equalities =
+        candidates.stream()
+            .map(candidate -> bindRowComparison(Operator.EQUAL, operand, candidate))
+            .toList();
+    BoundExpression converted = equalities.getFirst().operands().getFirst();
+    if (operand.size() > 1
+        || !equalities.stream()
+            .allMatch(equality -> equality.operands().getFirst().equals(converted))) {
+      candidates.forEach(_ -> operand.forEach(this::countRepetition));
+      return combine(Operator.OR, equalities);
+    }
+    Stream<BoundExpression> values =
+        equalities.stream().map(equality -> equality.operands().getLast());
+    return new Call(
+        Operator.IN, SqlType.BOOLEAN, Stream.concat(Stream.of(converted), values).toList());
+  }
+
+  /** Accounts for one more use of {@code expression} in the tree, and returns it. */
+  BoundExpression countRepetition(BoundExpression expression) {
+    if (++repeatedNodeCount > MAX_REPEATED_NODES) {
+      throw SqlError.unsupported(
+          "expressions that expand to more than " + MAX_REPEATED_NODES + " nodes");
+    }
+    expression.getOperands().forEach(this::countRepetition);
+    return expression;
+  }
+
+  private static Call combine(Operator connective, List<Call> conditions) {
+    return conditions.size() == 1
+        ? conditions.getFirst()
+        : new Call(connective, SqlType.BOOLEAN, List.copyOf(conditions));
+  }
+
+  private BoundExpression convertOperand(
+      BoundExpression operand, BoundExpression other, boolean isEquality) {
+    SqlType type = operand.type();
+    TypeFamily family = type.getFamily();
+    TypeFamily otherFamily = other.type().getFamily();
+    if (family == TypeFamily.NULL || otherFamily == TypeFamily.NULL) {
+      return operand;
+    }
+    if (type.kind() == TypeKind.JSON) {
+      throw SqlError.unsupported(
+          "comparing JSON values; compare the text from ->> or JSON_UNQUOTE");
+    }
+    if (family.isStringOrBytes() && otherFamily.isStringOrBytes()) {
+      SqlType common = SqlType.ofString(CollationResolution.resolve(List.of(operand, other)));
+      return type.kind() == TypeKind.ENUM && !isEquality
+          ? Call.of(Operator.CONVERT, common, operand)
+          : coercions.convert(operand, common);
+    }
+    if (family.isTemporal()) {
+      if (family != otherFamily && !otherFamily.isStringOrBytes()) {
+        throw SqlError.unsupported("comparing " + type.kind() + " with " + other.type().kind());
+      }
+      return operand;
+    }
+    if (otherFamily.isTemporal()) {
+      // A mistyped constant is an error in any statement, as in MySQL 8.
+      SqlType precise =
+          otherFamily == TypeFamily.TIME ? Coercions.PRECISE_TIME : Coercions.PRECISE_DATETIME;
+      return Coercions.convert(operand, precise, coercions.isStrict() || operand.isConstant());
+    }
+    if (!isExactComparison(operand, other) && !isExactComparison(other, operand)) {
+      return family == TypeFamily.FLOATING_POINT
+          ? operand
+          : coercions.convert(operand, SqlType.DOUBLE);
+    }
+    if (family == TypeFamily.DECIMAL
+        && operand instanceof Call call
+        && call.operator() != Operator.NEGATE) {
+      return Call.of(Operator.ROUND_TO_SCALE, type, operand);
+    }
+    return family.isExactNumber()
+        ? operand
+        : coercions.convert(operand, SqlType.ofDecimal(SqlType.MAX_SCALE));
+  }
+
+  /**
+   * An exact number compares exactly with text, and an exact column with a floating-point constant.
+   * Drivers send keys in both forms, and comparing as DOUBLE would confuse those above 2^53.
+   */
+  private static boolean isExactComparison(BoundExpression number, BoundExpression other) {
+    return number.type().getFamily().isExactNumber()
+        && (other.type().getFamily() != TypeFamily.FLOATING_POINT
+            || (number instanceof ColumnSlot && other.isConstant()));
+  }
+}

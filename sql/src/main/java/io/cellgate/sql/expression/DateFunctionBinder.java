@@ -1,0 +1,189 @@
+package io.cellgate.sql.expression;
+
+import io.cellgate.sql.SqlError;
+import io.cellgate.sql.type.Collation;
+import io.cellgate.sql.type.SqlType;
+import io.cellgate.sql.type.TypeFamily;
+import io.cellgate.sql.type.TypeKind;
+import io.cellgate.sql.type.TypeNames;
+import java.util.List;
+
+/** Binds the date and time functions. */
+final class DateFunctionBinder {
+  private final Scope scope;
+  private final Coercions coercions;
+
+  DateFunctionBinder(Scope scope, Coercions coercions) {
+    this.scope = scope;
+    this.coercions = coercions;
+  }
+
+  static boolean acceptsInterval(String functionName) {
+    return List.of("DATE_ADD", "DATE_SUB", "ADDDATE", "SUBDATE").contains(functionName);
+  }
+
+  BoundExpression bindCall(Arguments arguments) {
+    String name = arguments.functionName();
+    return switch (name) {
+      case "NOW", "CURRENT_TIMESTAMP", "LOCALTIME", "LOCALTIMESTAMP", "UTC_TIMESTAMP" ->
+          bindNow(arguments.requireCount(0, 1));
+      case "CURDATE", "CURRENT_DATE", "UTC_DATE" ->
+          coercions.convert(bindNow(arguments.requireCount(0)), SqlType.DATE);
+      case "CURTIME", "CURRENT_TIME", "UTC_TIME" -> bindTime(bindNow(arguments.requireCount(0, 1)));
+      case "DATE" -> coercions.convert(arguments.getOnly(), SqlType.DATE);
+      case "TIME" -> bindTime(arguments.getOnly());
+      case "DAYOFMONTH" -> bindField("DAY", arguments.getOnly());
+      case "EXTRACT" -> bindExtract(arguments.requireCount(2));
+      case "DATE_ADD", "ADDDATE" ->
+          bindAddition(
+              arguments.requireCount(2, 3).getOrDefault(2, "DAY"),
+              arguments.get(1),
+              arguments.get(0),
+              1);
+      case "DATE_SUB", "SUBDATE" ->
+          bindAddition(
+              arguments.requireCount(2, 3).getOrDefault(2, "DAY"),
+              arguments.get(1),
+              arguments.get(0),
+              -1);
+      case "TIMESTAMPADD" ->
+          bindAddition(arguments.requireCount(3).get(0), arguments.get(1), arguments.get(2), 1);
+      case "TIMESTAMPDIFF" ->
+          Call.of(
+              Operator.TIMESTAMPDIFF,
+              SqlType.BIGINT,
+              Constant.of(
+                  IntervalUnit.forName(getUnitName(arguments.requireCount(3).get(0))).name()),
+              coercions.toDate(arguments.get(1)),
+              coercions.toDate(arguments.get(2)));
+      case "DATEDIFF" ->
+          Call.of(
+              Operator.TIMESTAMPDIFF,
+              SqlType.BIGINT,
+              Constant.of(IntervalUnit.DAY.name()),
+              coercions.convert(arguments.requireCount(2).get(1), SqlType.DATE),
+              coercions.convert(arguments.get(0), SqlType.DATE));
+      case "TIMEDIFF" -> bindTimeDifference(arguments.requireCount(2).get(0), arguments.get(1));
+      case "LAST_DAY" ->
+          Call.of(
+              Operator.LAST_DAY,
+              SqlType.DATE,
+              coercions.convert(arguments.getOnly(), SqlType.DATE));
+      case "DATE_FORMAT" -> bindFormat(arguments.requireCount(2).get(0), arguments.get(1));
+      case "UNIX_TIMESTAMP" ->
+          bindUnixTime(arguments.values().isEmpty() ? bindNow(arguments) : arguments.getOnly());
+      case "FROM_UNIXTIME" -> bindFromUnixTime(arguments.requireCount(1, 2));
+      default -> {
+        if (DateField.find(name) == null) {
+          throw SqlError.unsupported("the function " + name);
+        }
+        yield bindField(name, arguments.getOnly());
+      }
+    };
+  }
+
+  private Call bindNow(Arguments arguments) {
+    int scale =
+        Math.clamp(
+            ArithmeticBinder.evaluateLiteral(arguments.getOrDefault(0, 0L)), 0, Integer.MAX_VALUE);
+    SqlType type =
+        TypeNames.resolve("DATETIME", List.of(scale), false, List.of(), Collation.BINARY);
+    return Call.of(Operator.TRUNCATE_TIME, type, scope.bindSessionValue(SessionValue.NOW));
+  }
+
+  private BoundExpression bindTime(BoundExpression value) {
+    if (value.type().getFamily().isStringOrBytes()) {
+      throw SqlError.unsupported("TIME() of a string; use CAST(... AS TIME)");
+    }
+    return coercions.convert(value, SqlType.ofTime(getSecondsScale(value)));
+  }
+
+  /** EXTRACT keeps the sign of a TIME, which HOUR() and the others drop. */
+  private Call bindExtract(Arguments arguments) {
+    return bindField(getUnitName(arguments.get(0)), coercions.toDate(arguments.get(1)));
+  }
+
+  private Call bindField(String fieldName, BoundExpression value) {
+    DateField field = DateField.find(fieldName);
+    if (field == null) {
+      throw SqlError.unsupported("EXTRACT of " + fieldName);
+    }
+    SqlType type = field.isTimeField() ? Coercions.PRECISE_TIME : SqlType.DATE;
+    return Call.of(
+        Operator.EXTRACT, SqlType.BIGINT, Constant.of(fieldName), coercions.convert(value, type));
+  }
+
+  private Call bindAddition(
+      BoundExpression unitName, BoundExpression amount, BoundExpression date, long sign) {
+    IntervalUnit unit = IntervalUnit.forName(getUnitName(unitName));
+    BoundExpression number =
+        unit == IntervalUnit.SECOND ? coercions.toNumber(amount) : coercions.toLong(amount);
+    BoundExpression signedAmount =
+        sign > 0
+            ? number
+            : Call.of(Operator.NEGATE, SqlType.ofDecimal(number.type().scale()), number);
+    BoundExpression start =
+        date.type().getFamily() == TypeFamily.STRING ? date : coercions.toDate(date);
+    int amountScale =
+        unit == IntervalUnit.MICROSECOND ? SqlType.MAX_SECONDS_SCALE : getSecondsScale(number);
+    SqlType type;
+    if (start.type().getFamily() == TypeFamily.STRING) {
+      type = SqlType.STRING;
+    } else if (start.type().kind() == TypeKind.DATE && unit.isDateUnit()) {
+      type = SqlType.DATE;
+    } else {
+      type = SqlType.ofDateTime(Math.max(start.type().scale(), amountScale));
+    }
+    return Call.of(Operator.DATE_ADD, type, Constant.of(unit.name()), signedAmount, start);
+  }
+
+  private static Call bindTimeDifference(BoundExpression left, BoundExpression right) {
+    TypeFamily family = left.type().getFamily();
+    if (!family.isTemporal()
+        || family != right.type().getFamily()
+        || (left.type().kind() == TypeKind.DATE) != (right.type().kind() == TypeKind.DATE)) {
+      throw SqlError.unsupported("TIMEDIFF of values that are not of one date or time type");
+    }
+    return Call.of(
+        Operator.TIMEDIFF,
+        SqlType.ofTime(Math.max(left.type().scale(), right.type().scale())),
+        left,
+        right);
+  }
+
+  private Call bindFormat(BoundExpression date, BoundExpression format) {
+    return Call.of(
+        Operator.DATE_FORMAT, SqlType.STRING, coercions.toDate(date), coercions.toText(format));
+  }
+
+  private Call bindUnixTime(BoundExpression value) {
+    // A string may have a fraction, but a plan cannot depend on a literal's text: it is rounded.
+    BoundExpression date =
+        value.type().getFamily() == TypeFamily.DATETIME
+            ? value
+            : coercions.convert(value, SqlType.ofDateTime(0));
+    int scale = date.type().scale();
+    return Call.of(
+        Operator.UNIX_TIMESTAMP, scale == 0 ? SqlType.BIGINT : SqlType.ofDecimal(scale), date);
+  }
+
+  private Call bindFromUnixTime(Arguments arguments) {
+    BoundExpression seconds = coercions.toNumber(arguments.get(0));
+    Call dateTime =
+        Call.of(Operator.FROM_UNIXTIME, SqlType.ofDateTime(getSecondsScale(seconds)), seconds);
+    return arguments.values().size() == 1 ? dateTime : bindFormat(dateTime, arguments.get(1));
+  }
+
+  private static int getSecondsScale(BoundExpression value) {
+    return value.type().getFamily() == TypeFamily.FLOATING_POINT
+        ? SqlType.MAX_SECONDS_SCALE
+        : Math.min(value.type().scale(), SqlType.MAX_SECONDS_SCALE);
+  }
+
+  private static String getUnitName(BoundExpression argument) {
+    if (argument instanceof Constant constant && constant.value() instanceof String name) {
+      return name;
+    }
+    throw SqlError.SYNTAX.toException("Expected an interval unit, such as DAY");
+  }
+}

@@ -1,0 +1,133 @@
+package io.cellgate.sql.expression;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cellgate.sql.SqlError;
+import io.cellgate.sql.type.Numbers;
+import io.cellgate.sql.type.SqlType;
+import io.cellgate.sql.type.Temporals;
+import io.cellgate.sql.type.TextFormat;
+import io.cellgate.sql.type.TypeKind;
+import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.format.DateTimeFormatter;
+import java.time.temporal.TemporalAdjusters;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Date and time functions. All times are UTC. */
+final class DateFunctions {
+  private static final Pattern FORMAT_SPECIFIER = Pattern.compile("%(.)");
+  private static final Pattern DATE_WITHOUT_TIME =
+      Pattern.compile("\\s*(\\d+\\D\\d+\\D\\d+|\\d{1,8})\\s*");
+
+  /** The end of MySQL's range for Unix times, 3001-01-18 23:59:59. */
+  private static final long MAX_UNIX_SECONDS = 32_536_771_199L;
+
+  private DateFunctions() {}
+
+  /** If the date is a string, so is the result, which has a time only if it needs one. */
+  static @Nullable Object addInterval(Call call, Object[] values) {
+    IntervalUnit unit = IntervalUnit.valueOf((String) values[0]);
+    LocalDateTime start = Temporals.toDateTime(values[2]);
+    LocalDateTime result = start == null ? null : unit.addTo(start, values[1]);
+    if (result == null || !Temporals.isInRange(result)) {
+      return null;
+    }
+    if (values[2] instanceof String text) {
+      boolean isDate = unit.isDateUnit() && DATE_WITHOUT_TIME.matcher(text).matches();
+      return TextFormat.toText(isDate ? result.toLocalDate() : result);
+    }
+    return Temporals.convert(call.type(), result);
+  }
+
+  static Object getDifference(Call call, Object[] values) {
+    return IntervalUnit.valueOf((String) values[0])
+        .countBetween(toDateTime(values[1]), toDateTime(values[2]));
+  }
+
+  static Object getTimeDifference(Call call, Object[] values) {
+    long limit = Temporals.toMicros(Temporals.MAX_TIME);
+    long micros = Temporals.toMicros(values[0]) - Temporals.toMicros(values[1]);
+    return Temporals.fromMicros(call.type(), Math.clamp(micros, -limit, limit));
+  }
+
+  /** NOW(n) drops digits, because rounding would give a time in the future. */
+  static Object truncateTime(Call call, Object[] values) {
+    long micros = Temporals.toMicros(values[0]);
+    return Temporals.fromMicros(
+        call.type(), micros - micros % Temporals.getResolutionMicros(call.type()));
+  }
+
+  static Object getLastDay(Call call, Object[] values) {
+    return ((LocalDate) values[0]).with(TemporalAdjusters.lastDayOfMonth());
+  }
+
+  static Object toUnixTime(Call call, Object[] values) {
+    long micros = Temporals.toMicros(values[0]);
+    long seconds = micros / Temporals.MICROS_PER_SECOND;
+    boolean isInRange = seconds > 0 && seconds <= MAX_UNIX_SECONDS;
+    return call.type().kind() == TypeKind.DECIMAL
+        ? BigDecimal.valueOf(isInRange ? micros : 0, SqlType.MAX_SECONDS_SCALE)
+        : (Object) (isInRange ? seconds : 0L);
+  }
+
+  static @Nullable Object fromUnixTime(Call call, Object[] values) {
+    BigDecimal seconds = Numbers.toDecimal(values[0]);
+    long micros = Numbers.toSaturatedLong(seconds.movePointRight(SqlType.MAX_SECONDS_SCALE));
+    return seconds.signum() < 0 || micros / Temporals.MICROS_PER_SECOND > MAX_UNIX_SECONDS
+        ? null
+        : Temporals.convert(call.type(), Temporals.fromMicros(call.type(), micros));
+  }
+
+  static @Nullable Object formatDate(Call call, Object[] values) {
+    LocalDateTime dateTime = toDateTime(values[0]);
+    String format = (String) values[1];
+    StringFunctions.checkLength(6L * format.length());
+    return format.isEmpty()
+        ? null
+        : FORMAT_SPECIFIER
+            .matcher(format)
+            .replaceAll(match -> Matcher.quoteReplacement(formatField(dateTime, match.group(1))));
+  }
+
+  private static String formatField(LocalDateTime dateTime, String specifier) {
+    String pattern =
+        switch (specifier) {
+          case "Y" -> "uuuu";
+          case "y" -> "uu";
+          case "M" -> "MMMM";
+          case "b" -> "MMM";
+          case "m" -> "MM";
+          case "c" -> "M";
+          case "d" -> "dd";
+          case "e" -> "d";
+          case "j" -> "DDD";
+          case "W" -> "EEEE";
+          case "a" -> "EEE";
+          case "H" -> "HH";
+          case "k" -> "H";
+          case "h", "I" -> "hh";
+          case "l" -> "h";
+          case "i" -> "mm";
+          case "s", "S" -> "ss";
+          case "f" -> "SSSSSS";
+          case "p" -> "a";
+          case "r" -> "hh:mm:ss a";
+          case "T" -> "HH:mm:ss";
+          case "D", "U", "u", "V", "v", "w", "X", "x" ->
+              throw SqlError.unsupported("%" + specifier + " in DATE_FORMAT");
+          default -> null;
+        };
+    return pattern == null
+        ? specifier
+        : DateTimeFormatter.ofPattern(pattern, Locale.US).format(dateTime);
+  }
+
+  private static LocalDateTime toDateTime(Object date) {
+    return requireNonNull(Temporals.toDateTime(date));
+  }
+}

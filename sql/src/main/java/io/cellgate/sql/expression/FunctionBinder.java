@@ -1,0 +1,200 @@
+package io.cellgate.sql.expression;
+
+import io.cellgate.sql.SqlError;
+import io.cellgate.sql.type.Collation;
+import io.cellgate.sql.type.SqlType;
+import io.cellgate.sql.type.TypeFamily;
+import io.cellgate.sql.type.TypeKind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Binds function calls by name. {@link DateFunctionBinder} has the date and time functions. */
+final class FunctionBinder {
+  private static final int UNLIMITED = Integer.MAX_VALUE;
+
+  private final Scope scope;
+  private final Coercions coercions;
+  private final ComparisonBinder comparisons;
+  private final ArithmeticBinder arithmetic;
+
+  FunctionBinder(
+      Scope scope, Coercions coercions, ComparisonBinder comparisons, ArithmeticBinder arithmetic) {
+    this.scope = scope;
+    this.coercions = coercions;
+    this.comparisons = comparisons;
+    this.arithmetic = arithmetic;
+  }
+
+  BoundExpression bindCall(String name, List<BoundExpression> values) {
+    Arguments arguments = new Arguments(name, values);
+    return switch (name) {
+      case "IF" -> bindCase(List.of(arguments.requireCount(3).get(0)), values.subList(1, 3));
+      case "IFNULL" -> bindChoice(Operator.COALESCE, arguments.requireCount(2));
+      case "COALESCE" -> bindChoice(Operator.COALESCE, arguments.requireCount(1, UNLIMITED));
+      case "NULLIF" -> bindNullIf(arguments.requireCount(2));
+      case "ISNULL" -> Call.of(Operator.IS_NULL, SqlType.BOOLEAN, arguments.getOnly());
+      case "GREATEST", "LEAST" -> bindExtreme(arguments.requireCount(2, UNLIMITED));
+
+      case "ABS" -> arithmetic.bindAbsoluteValue(arguments.getOnly());
+      case "SIGN" ->
+          Call.of(Operator.SIGN, SqlType.BIGINT, coercions.toNumber(arguments.getOnly()));
+      case "MOD" ->
+          arithmetic.bindArithmetic(
+              Operator.MODULO, arguments.requireCount(2).get(0), arguments.get(1));
+      case "ROUND" -> bindRounding(Operator.ROUND, arguments.requireCount(1, 2));
+      case "TRUNCATE" -> bindRounding(Operator.TRUNCATE, arguments.requireCount(2));
+      case "FLOOR" -> bindRounding(Operator.FLOOR, arguments.requireCount(1));
+      case "CEIL", "CEILING" -> bindRounding(Operator.CEILING, arguments.requireCount(1));
+      case "POW", "POWER" -> bindOnDoubles(Operator.POWER, arguments.requireCount(2));
+      case "SQRT" -> bindOnDoubles(Operator.SQRT, arguments.requireCount(1));
+
+      case "CONCAT" -> bindOnStrings(Operator.CONCAT, arguments.requireCount(1, UNLIMITED));
+      case "CONCAT_WS" -> bindOnStrings(Operator.CONCAT_WS, arguments.requireCount(2, UNLIMITED));
+      case "UPPER", "UCASE" -> bindOnStrings(Operator.UPPER, arguments.requireCount(1));
+      case "LOWER", "LCASE" -> bindOnStrings(Operator.LOWER, arguments.requireCount(1));
+      case "REVERSE" -> bindOnStrings(Operator.REVERSE, arguments.requireCount(1));
+      case "TRIM", "LTRIM", "RTRIM" ->
+          bindOnStrings(Operator.valueOf(name), arguments.requireCount(1, 2));
+      case "REPLACE" -> bindOnStrings(Operator.REPLACE, arguments.requireCount(3));
+      case "SUBSTRING", "SUBSTR", "MID" ->
+          bindOnStrings(Operator.SUBSTRING, arguments.requireCount(2, 3), 1, 2);
+      case "LEFT", "RIGHT", "REPEAT" ->
+          bindOnStrings(Operator.valueOf(name), arguments.requireCount(2), 1);
+      case "LPAD", "RPAD" -> bindOnStrings(Operator.valueOf(name), arguments.requireCount(3), 1);
+      case "SUBSTRING_INDEX" ->
+          bindOnStrings(Operator.SUBSTRING_INDEX, arguments.requireCount(3), 2);
+      case "LOCATE" ->
+          withIntegerResult(bindOnStrings(Operator.LOCATE, arguments.requireCount(2, 3), 2));
+      case "INSTR" -> bindCall("LOCATE", arguments.requireCount(2).values().reversed());
+      case "CHAR_LENGTH", "CHARACTER_LENGTH" ->
+          withIntegerResult(bindOnStrings(Operator.CHAR_LENGTH, arguments.requireCount(1)));
+      case "LENGTH", "OCTET_LENGTH" ->
+          Call.of(Operator.CHAR_LENGTH, SqlType.BIGINT, toBytes(arguments.getOnly()));
+      case "HEX" -> bindHex(arguments.getOnly());
+      case "UNHEX" -> Call.of(Operator.UNHEX, SqlType.BYTES, toBytes(arguments.getOnly()));
+
+      case "JSON_EXTRACT" -> bindJson(SqlType.JSON, arguments.requireCount(2, UNLIMITED));
+      case "JSON_LENGTH" -> bindJson(SqlType.BIGINT, arguments.requireCount(1, 2));
+      case "JSON_VALID" -> bindJson(SqlType.BOOLEAN, arguments.requireCount(1));
+      case "JSON_UNQUOTE" -> bindJson(SqlType.ofString(Collation.BIN), arguments.requireCount(1));
+
+      case "DATABASE", "SCHEMA" -> bindSessionValue(SessionValue.DATABASE, arguments);
+      case "USER", "CURRENT_USER", "SESSION_USER", "SYSTEM_USER" ->
+          bindSessionValue(SessionValue.USER, arguments);
+      case "LAST_INSERT_ID", "ROW_COUNT", "FOUND_ROWS", "VERSION", "CONNECTION_ID" ->
+          bindSessionValue(SessionValue.valueOf(name), arguments);
+      default -> new DateFunctionBinder(scope, coercions).bindCall(arguments);
+    };
+  }
+
+  /** {@code results} has one more element than {@code conditions}: that of ELSE. */
+  Call bindCase(List<BoundExpression> conditions, List<BoundExpression> results) {
+    SqlType type = Coercions.getCommonType(results);
+    List<BoundExpression> operands = new ArrayList<>();
+    for (int index = 0; index < results.size(); index++) {
+      if (index < conditions.size()) {
+        operands.add(coercions.toNumber(conditions.get(index)));
+      }
+      operands.add(coercions.convert(results.get(index), type));
+    }
+    return new Call(Operator.CASE, type, operands);
+  }
+
+  private Call bindChoice(Operator operator, Arguments arguments) {
+    SqlType type = Coercions.getCommonType(arguments.values());
+    return new Call(operator, type, coercions.convertAll(arguments.values(), type));
+  }
+
+  private Call bindNullIf(Arguments arguments) {
+    BoundExpression value = comparisons.countRepetition(arguments.get(0));
+    return bindCase(
+        List.of(comparisons.bindComparison(Operator.EQUAL, value, arguments.get(1))),
+        List.of(Constant.of(null), value));
+  }
+
+  /** MySQL's rules for GREATEST of mixed types differ between versions, so they are refused. */
+  private Call bindExtreme(Arguments arguments) {
+    Call call = bindChoice(Operator.valueOf(arguments.functionName()), arguments);
+    for (BoundExpression argument : arguments.values()) {
+      TypeFamily family = argument.type().getFamily();
+      if (argument.type().kind() == TypeKind.JSON
+          || (call.type().getFamily().isStringOrBytes()
+              && family != TypeFamily.NULL
+              && !family.isStringOrBytes())) {
+        throw SqlError.unsupported(
+            arguments.functionName() + " of JSON or mixed types; add a CAST");
+      }
+    }
+    return call;
+  }
+
+  private Call bindRounding(Operator operator, Arguments arguments) {
+    return arithmetic.bindRounding(operator, arguments.get(0), arguments.getOrDefault(1, 0L));
+  }
+
+  private Call bindOnDoubles(Operator operator, Arguments arguments) {
+    return new Call(
+        operator, SqlType.DOUBLE, coercions.convertAll(arguments.values(), SqlType.DOUBLE));
+  }
+
+  /**
+   * The arguments are strings of one collation, as is the result, except at {@code integerIndexes}.
+   */
+  private Call bindOnStrings(Operator operator, Arguments arguments, Integer... integerIndexes) {
+    List<Integer> integers = List.of(integerIndexes);
+    List<Integer> indexes = IntStream.range(0, arguments.values().size()).boxed().toList();
+    SqlType type =
+        SqlType.ofString(
+            CollationResolution.resolve(
+                indexes.stream()
+                    .filter(index -> !integers.contains(index))
+                    .map(arguments::get)
+                    .toList()));
+    return new Call(
+        operator,
+        type,
+        indexes.stream()
+            .map(index ->
+                coercions.convert(
+                    arguments.get(index), integers.contains(index) ? SqlType.BIGINT : type))
+            .toList());
+  }
+
+  private static Call withIntegerResult(Call call) {
+    return new Call(call.operator(), SqlType.BIGINT, call.operands());
+  }
+
+  private BoundExpression toBytes(BoundExpression argument) {
+    return coercions.convert(argument, SqlType.BYTES);
+  }
+
+  private Call bindHex(BoundExpression argument) {
+    TypeFamily family = argument.type().getFamily();
+    if (family.isNumber() && family != TypeFamily.INTEGER) {
+      throw SqlError.unsupported("HEX of " + argument.type().kind());
+    }
+    return Call.of(Operator.HEX, SqlType.STRING, family.isNumber() ? argument : toBytes(argument));
+  }
+
+  private Call bindJson(SqlType type, Arguments arguments) {
+    TypeFamily family = arguments.get(0).type().getFamily();
+    if (arguments.values().size() > 2
+        || (family != TypeFamily.STRING && family != TypeFamily.NULL)) {
+      throw SqlError.unsupported(
+          arguments.functionName() + " with several paths, or on a value that is not text");
+    }
+    return new Call(
+        Operator.valueOf(arguments.functionName()),
+        type,
+        arguments.values().stream().map(coercions::toText).toList());
+  }
+
+  private BoundExpression bindSessionValue(SessionValue value, Arguments arguments) {
+    if (value == SessionValue.LAST_INSERT_ID && arguments.values().size() == 1) {
+      throw SqlError.unsupported("LAST_INSERT_ID with an argument");
+    }
+    arguments.requireCount(0);
+    return scope.bindSessionValue(value);
+  }
+}

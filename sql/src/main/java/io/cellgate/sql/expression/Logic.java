@@ -1,0 +1,108 @@
+package io.cellgate.sql.expression;
+
+import io.cellgate.sql.type.Row;
+import io.cellgate.sql.type.Values;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Three-valued logic, comparisons and conditionals. */
+final class Logic {
+  private Logic() {}
+
+  /** Returns OR if {@code decisiveValue} is true, else AND. */
+  static Evaluator createConnective(boolean decisiveValue) {
+    return (call, row, parameters) -> {
+      boolean hasNull = false;
+      for (BoundExpression operand : call.operands()) {
+        Object value = operand.evaluate(row, parameters);
+        if (value == null) {
+          hasNull = true;
+        } else if (Values.isTrue(value) == decisiveValue) {
+          return Values.fromBoolean(decisiveValue);
+        }
+      }
+      return hasNull ? null : Values.fromBoolean(!decisiveValue);
+    };
+  }
+
+  static Evaluator createTest(Predicate<@Nullable Object> test) {
+    return (call, row, parameters) ->
+        Values.fromBoolean(test.test(call.evaluateOperand(0, row, parameters)));
+  }
+
+  static Evaluator createComparison(IntPredicate acceptsOrder) {
+    return (call, row, parameters) -> {
+      Object left = call.evaluateOperand(0, row, parameters);
+      if (left == null) {
+        return null;
+      }
+      Object right = call.evaluateOperand(1, row, parameters);
+      return right == null
+          ? null
+          : Values.fromBoolean(acceptsOrder.test(compare(call, left, right)));
+    };
+  }
+
+  static Object evaluateNullSafeEqual(Call call, Row row, @Nullable Object[] parameters) {
+    Object left = call.evaluateOperand(0, row, parameters);
+    Object right = call.evaluateOperand(1, row, parameters);
+    return Values.fromBoolean(
+        (left == null || right == null)
+            ? Objects.equals(left, right)
+            : compare(call, left, right) == 0);
+  }
+
+  static @Nullable Object evaluateIn(Call call, Row row, @Nullable Object[] parameters) {
+    Object value = call.evaluateOperand(0, row, parameters);
+    if (value == null) {
+      return null;
+    }
+    boolean hasNull = false;
+    for (int index = 1; index < call.operands().size(); index++) {
+      Object candidate = call.evaluateOperand(index, row, parameters);
+      if (candidate == null) {
+        hasNull = true;
+      } else if (compare(call, value, candidate) == 0) {
+        return Values.fromBoolean(true);
+      }
+    }
+    return hasNull ? null : Values.fromBoolean(false);
+  }
+
+  static @Nullable Object evaluateCase(Call call, Row row, @Nullable Object[] parameters) {
+    int lastIndex = call.operands().size() - 1;
+    for (int index = 0; index < lastIndex; index += 2) {
+      if (Values.isTrue(call.evaluateOperand(index, row, parameters))) {
+        return call.evaluateOperand(index + 1, row, parameters);
+      }
+    }
+    return call.evaluateOperand(lastIndex, row, parameters);
+  }
+
+  static @Nullable Object evaluateCoalesce(Call call, Row row, @Nullable Object[] parameters) {
+    for (BoundExpression operand : call.operands()) {
+      Object value = operand.evaluate(row, parameters);
+      if (value != null) {
+        return value;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the first of the highest values if {@code sign} is 1, or of the lowest if it is -1. */
+  static Object findExtreme(Call call, Object[] values, int sign) {
+    Object extreme = values[0];
+    for (Object value : values) {
+      if (sign * Values.compareOperands(call.type(), value, extreme) > 0) {
+        extreme = value;
+      }
+    }
+    return extreme;
+  }
+
+  private static int compare(Call call, Object left, Object right) {
+    return Values.compareOperands(call.getOperandType(0), left, right);
+  }
+}

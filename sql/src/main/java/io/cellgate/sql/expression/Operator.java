@@ -1,0 +1,125 @@
+package io.cellgate.sql.expression;
+
+import static io.cellgate.sql.expression.Evaluator.propagateNull;
+import static io.cellgate.sql.expression.StringFunctions.acceptBytes;
+
+import io.cellgate.sql.type.Numbers;
+import io.cellgate.sql.type.Row;
+import io.cellgate.sql.type.Values;
+import java.math.RoundingMode;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Every operation of a bound expression, with its implementation. Names go over the wire. */
+@SuppressWarnings("ImmutableEnumChecker") // Evaluators are stateless.
+public enum Operator {
+  AND(Logic.createConnective(false)),
+  OR(Logic.createConnective(true)),
+  XOR(
+      propagateNull(
+          (_, values) -> Values.fromBoolean(Values.isTrue(values[0]) != Values.isTrue(values[1])))),
+  NOT(propagateNull((_, values) -> Values.fromBoolean(!Values.isTrue(values[0])))),
+  IS_NULL(Logic.createTest(Objects::isNull)),
+  IS_TRUE(Logic.createTest(Values::isTrue)),
+  IS_FALSE(Logic.createTest(value -> value != null && !Values.isTrue(value))),
+  EQUAL(Logic.createComparison(order -> order == 0)),
+  NOT_EQUAL(Logic.createComparison(order -> order != 0)),
+  LESS(Logic.createComparison(order -> order < 0)),
+  LESS_OR_EQUAL(Logic.createComparison(order -> order <= 0)),
+  GREATER(Logic.createComparison(order -> order > 0)),
+  GREATER_OR_EQUAL(Logic.createComparison(order -> order >= 0)),
+  NULL_SAFE_EQUAL(Logic::evaluateNullSafeEqual),
+  /** Tests the first operand against the others. */
+  IN(Logic::evaluateIn),
+  /** Pairs of a condition and its result, then the result if no condition is true. */
+  CASE(Logic::evaluateCase),
+  COALESCE(Logic::evaluateCoalesce),
+  GREATEST(propagateNull((call, values) -> Logic.findExtreme(call, values, 1))),
+  LEAST(propagateNull((call, values) -> Logic.findExtreme(call, values, -1))),
+
+  /** An implicit conversion, which loses nothing that the result type can hold. */
+  CONVERT(propagateNull(Conversions::convert)),
+  /** An explicit CAST, which also fits the value to the length and range of the type. */
+  CAST(propagateNull(Conversions::cast)),
+  COLLATE(propagateNull(Conversions::convert)),
+  /** CONVERT that fails on a malformed value, as statements that write do. */
+  STRICT_CONVERT(propagateNull(Conversions::convertStrictly)),
+  STRICT_CAST(propagateNull(Conversions::castStrictly)),
+  ROUND_TO_SCALE(propagateNull(Conversions::roundToScale)),
+  REQUIRE_NONZERO(propagateNull(Arithmetic::requireNonzero)),
+
+  ADD(propagateNull(Arithmetic::add)),
+  SUBTRACT(propagateNull(Arithmetic::subtract)),
+  MULTIPLY(propagateNull(Arithmetic::multiply)),
+  DIVIDE(propagateNull(Arithmetic::divide)),
+  INTEGER_DIVIDE(propagateNull(Arithmetic::divideToInteger)),
+  MODULO(propagateNull(Arithmetic::getRemainder)),
+  NEGATE(propagateNull(Arithmetic::negate)),
+  ABS(propagateNull(Arithmetic::getAbsoluteValue)),
+  SIGN(propagateNull((_, values) -> (long) Numbers.toDecimal(values[0]).signum())),
+  ROUND(propagateNull((call, values) -> Arithmetic.round(call, values, RoundingMode.HALF_UP))),
+  TRUNCATE(propagateNull((call, values) -> Arithmetic.round(call, values, RoundingMode.DOWN))),
+  FLOOR(propagateNull((call, values) -> Arithmetic.round(call, values, RoundingMode.FLOOR))),
+  CEILING(propagateNull((call, values) -> Arithmetic.round(call, values, RoundingMode.CEILING))),
+  POWER(propagateNull(Arithmetic::raiseToPower)),
+  SQRT(propagateNull(Arithmetic::getSquareRoot)),
+  BIT_AND(Arithmetic.createBitOperator((left, right) -> left & right)),
+  BIT_OR(Arithmetic.createBitOperator((left, right) -> left | right)),
+  BIT_XOR(Arithmetic.createBitOperator((left, right) -> left ^ right)),
+  SHIFT_LEFT(Arithmetic.createBitOperator((bits, count) -> count >>> 6 == 0 ? bits << count : 0)),
+  SHIFT_RIGHT(Arithmetic.createBitOperator((bits, count) -> count >>> 6 == 0 ? bits >>> count : 0)),
+
+  /** The text, the pattern and the escape character. */
+  LIKE(acceptBytes(StringSearch::matchLike)),
+  LOCATE(acceptBytes(StringSearch::locate)),
+  REPLACE(acceptBytes(StringSearch::replace)),
+  SUBSTRING_INDEX(acceptBytes(StringSearch::getSubstringByDelimiter)),
+  CONCAT(acceptBytes(StringFunctions::concatenate)),
+  CONCAT_WS(StringFunctions::evaluateConcatWithSeparator),
+  CHAR_LENGTH(
+      acceptBytes((_, values) -> (long) StringFunctions.countCharacters((String) values[0]))),
+  UPPER(
+      acceptBytes((call, values) -> StringFunctions.mapCase(call, values, Character::toUpperCase))),
+  LOWER(
+      acceptBytes((call, values) -> StringFunctions.mapCase(call, values, Character::toLowerCase))),
+  SUBSTRING(acceptBytes(StringFunctions::getSubstring)),
+  LEFT(acceptBytes((_, values) -> StringFunctions.getPrefix((String) values[0], (Long) values[1]))),
+  RIGHT(
+      acceptBytes((_, values) -> StringFunctions.getSuffix((String) values[0], (Long) values[1]))),
+  TRIM(acceptBytes((_, values) -> StringFunctions.trim(values, true, true))),
+  LTRIM(acceptBytes((_, values) -> StringFunctions.trim(values, true, false))),
+  RTRIM(acceptBytes((_, values) -> StringFunctions.trim(values, false, true))),
+  LPAD(acceptBytes((_, values) -> StringFunctions.pad(values, true))),
+  RPAD(acceptBytes((_, values) -> StringFunctions.pad(values, false))),
+  REPEAT(acceptBytes((_, values) -> StringFunctions.repeat((String) values[0], (Long) values[1]))),
+  REVERSE(acceptBytes((_, values) -> new StringBuilder((String) values[0]).reverse().toString())),
+  HEX(propagateNull(StringFunctions::formatHex)),
+  UNHEX(propagateNull(StringFunctions::parseHex)),
+
+  /** The name of a {@link DateField}, then the date or time. */
+  EXTRACT(propagateNull((_, values) -> DateField.valueOf((String) values[0]).getValue(values[1]))),
+  /** The name of an {@link IntervalUnit}, the amount and the date. */
+  DATE_ADD(propagateNull(DateFunctions::addInterval)),
+  TIMESTAMPDIFF(propagateNull(DateFunctions::getDifference)),
+  TIMEDIFF(propagateNull(DateFunctions::getTimeDifference)),
+  TRUNCATE_TIME(propagateNull(DateFunctions::truncateTime)),
+  LAST_DAY(propagateNull(DateFunctions::getLastDay)),
+  DATE_FORMAT(propagateNull(DateFunctions::formatDate)),
+  UNIX_TIMESTAMP(propagateNull(DateFunctions::toUnixTime)),
+  FROM_UNIXTIME(propagateNull(DateFunctions::fromUnixTime)),
+
+  JSON_EXTRACT(propagateNull(JsonFunctions::extract)),
+  JSON_UNQUOTE(propagateNull(JsonFunctions::unquote)),
+  JSON_LENGTH(propagateNull(JsonFunctions::getLength)),
+  JSON_VALID(propagateNull(JsonFunctions::isValid));
+
+  private final Evaluator evaluator;
+
+  Operator(Evaluator evaluator) {
+    this.evaluator = evaluator;
+  }
+
+  @Nullable Object evaluate(Call call, Row row, @Nullable Object[] parameters) {
+    return evaluator.evaluate(call, row, parameters);
+  }
+}

@@ -1,0 +1,16 @@
+package io.cellgate.sql.expression;
+
+import io.cellgate.sql.ast.Expression;
+import org.jspecify.annotations.Nullable;
+
+/** What names mean in one clause of a statement. */
+public interface Scope {
+  /**
+   * Is asked first about every node. It must bind columns, parameters, variables and aggregates,
+   * and may bind any other node, such as one that matches GROUP BY. Returns null for the rest.
+   */
+  @Nullable BoundExpression resolve(Expression node);
+
+  /** Returns a slot of {@link SessionValue#getType} that the router fills once per statement. */
+  BoundExpression bindSessionValue(SessionValue value);
+}

@@ -1,0 +1,25 @@
+package io.cellgate.sql.expression;
+
+import io.cellgate.sql.type.SqlType;
+
+/** Function results that come from the connection, and are fixed for one statement. */
+public enum SessionValue {
+  /** The statement's start, in UTC, as a whole number of microseconds. */
+  NOW,
+  LAST_INSERT_ID,
+  ROW_COUNT,
+  FOUND_ROWS,
+  DATABASE,
+  USER,
+  VERSION,
+  CONNECTION_ID;
+
+  public SqlType getType() {
+    return switch (this) {
+      case NOW -> Coercions.PRECISE_DATETIME;
+      case LAST_INSERT_ID, CONNECTION_ID -> SqlType.UNSIGNED_BIGINT;
+      case ROW_COUNT, FOUND_ROWS -> SqlType.BIGINT;
+      case DATABASE, USER, VERSION -> SqlType.STRING;
+    };
+  }
+}

@@ -1,0 +1,157 @@
+package io.cellgate.sql.expression;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.cellgate.sql.SqlError;
+import io.cellgate.sql.type.Row;
+import io.cellgate.sql.type.TypeFamily;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Functions that build strings. Positions count characters from 1, or bytes in binary strings. */
+final class StringFunctions {
+  static final int MAX_RESULT_LENGTH = 16 << 20;
+
+  private StringFunctions() {}
+
+  /** Runs {@code body} on binary strings too, by presenting each byte as one character. */
+  static Evaluator acceptBytes(Evaluator.Body body) {
+    return Evaluator.propagateNull((call, values) -> {
+      Arrays.setAll(values, index -> decodeBytes(values[index]));
+      Object result = body.apply(call, values);
+      return result instanceof String text ? encodeResult(call, text) : result;
+    });
+  }
+
+  static Object concatenate(Call call, Object[] values) {
+    return join("", Arrays.stream(values).map(String.class::cast).toList());
+  }
+
+  static @Nullable Object evaluateConcatWithSeparator(
+      Call call, Row row, @Nullable Object[] parameters) {
+    Object separator = call.evaluateOperand(0, row, parameters);
+    if (separator == null) {
+      return null;
+    }
+    List<String> parts = new ArrayList<>();
+    for (int index = 1; index < call.operands().size(); index++) {
+      Object value = call.evaluateOperand(index, row, parameters);
+      if (value != null) {
+        parts.add((String) decodeBytes(value));
+      }
+    }
+    return encodeResult(call, join((String) decodeBytes(separator), parts));
+  }
+
+  static int countCharacters(String text) {
+    return text.codePointCount(0, text.length());
+  }
+
+  static Object mapCase(Call call, Object[] values, IntUnaryOperator mapping) {
+    if (call.type().getFamily() == TypeFamily.BYTES) {
+      return values[0];
+    }
+    int[] codePoints = ((String) values[0]).codePoints().map(mapping).toArray();
+    return new String(codePoints, 0, codePoints.length);
+  }
+
+  static Object getSubstring(Call call, Object[] values) {
+    String text = (String) values[0];
+    long position = (Long) values[1];
+    int length = countCharacters(text);
+    if (position == 0 || position < -length) {
+      return "";
+    }
+    String suffix = getSuffix(text, position < 0 ? -position : length - position + 1);
+    return values.length > 2 ? getPrefix(suffix, (Long) values[2]) : suffix;
+  }
+
+  static String getPrefix(String text, long characterCount) {
+    int count = Math.clamp(characterCount, 0, countCharacters(text));
+    return text.substring(0, text.offsetByCodePoints(0, count));
+  }
+
+  static String getSuffix(String text, long characterCount) {
+    int count = Math.clamp(characterCount, 0, countCharacters(text));
+    return text.substring(text.offsetByCodePoints(text.length(), -count));
+  }
+
+  /** Removes repetitions of the second value, or of a space, from the ends of the first. */
+  static Object trim(Object[] values, boolean leading, boolean trailing) {
+    String text = (String) values[0];
+    String removed = values.length > 1 ? (String) values[1] : " ";
+    int step = removed.length();
+    int start = 0;
+    int end = text.length();
+    while (leading && step > 0 && text.startsWith(removed, start)) {
+      start += step;
+    }
+    while (trailing && step > 0 && end - step >= start && text.startsWith(removed, end - step)) {
+      end -= step;
+    }
+    return text.substring(start, end);
+  }
+
+  static @Nullable Object pad(Object[] values, boolean left) {
+    String text = (String) values[0];
+    long length = (Long) values[1];
+    String padding = (String) values[2];
+    long missingCount = Math.max(0, length) - countCharacters(text);
+    if (length < 0 || (missingCount > 0 && padding.isEmpty())) {
+      return null;
+    }
+    if (missingCount <= 0) {
+      return getPrefix(text, length);
+    }
+    String filler =
+        getPrefix(
+            repeat(padding, Math.ceilDiv(missingCount, countCharacters(padding))), missingCount);
+    return left ? filler + text : text + filler;
+  }
+
+  static String repeat(String text, long count) {
+    int boundedCount = Math.clamp(count, 0, Integer.MAX_VALUE);
+    checkLength((long) text.length() * boundedCount);
+    return text.repeat(boundedCount);
+  }
+
+  static Object formatHex(Call call, Object[] values) {
+    if (values[0] instanceof byte[] bytes) {
+      checkLength(2L * bytes.length);
+      return HexFormat.of().withUpperCase().formatHex(bytes);
+    }
+    return Long.toHexString(Conversions.toBits(values[0], true)).toUpperCase(Locale.ROOT);
+  }
+
+  static @Nullable Object parseHex(Call call, Object[] values) {
+    String digits = (String) decodeBytes(values[0]);
+    return digits.chars().allMatch(HexFormat::isHexDigit)
+        ? HexFormat.of().parseHex(digits.length() % 2 == 0 ? digits : "0" + digits)
+        : null;
+  }
+
+  static void checkLength(long length) {
+    if (length > MAX_RESULT_LENGTH) {
+      throw SqlError.RESULT_TOO_LONG.toException(
+          "The result of a string function is longer than " + MAX_RESULT_LENGTH + " characters");
+    }
+  }
+
+  private static String join(String separator, List<String> parts) {
+    checkLength(parts.stream().mapToLong(part -> (long) part.length() + separator.length()).sum());
+    return String.join(separator, parts);
+  }
+
+  private static Object decodeBytes(Object value) {
+    return value instanceof byte[] bytes ? new String(bytes, ISO_8859_1) : value;
+  }
+
+  private static Object encodeResult(Call call, String text) {
+    return call.type().getFamily() == TypeFamily.BYTES ? text.getBytes(ISO_8859_1) : text;
+  }
+}
