@@ -18,6 +18,7 @@ final class SimulatedConnection implements Connection {
   final Machine remoteMachine;
   private final SimulatedNetwork network;
   private final Scheduler scheduler;
+  private final Service service;
   private final SimulatedConnection peer;
 
   /** The packets that reached this end's side of a partition. */
@@ -33,13 +34,19 @@ final class SimulatedConnection implements Connection {
   private long bytesInFlight;
 
   private SimulatedConnection(
-      SimulatedNetwork network, Machine local, Machine remote, @Nullable SimulatedConnection peer) {
+      SimulatedNetwork network,
+      Machine local,
+      Machine remote,
+      Service service,
+      @Nullable SimulatedConnection peer) {
+    this.service = service;
     this.network = network;
     this.scheduler = network.scheduler;
     this.localMachine = local;
     this.remoteMachine = remote;
     this.lastHeardTime = scheduler.getTime();
-    this.peer = peer != null ? peer : new SimulatedConnection(network, remote, local, this);
+    this.peer =
+        peer != null ? peer : new SimulatedConnection(network, remote, local, service, this);
     network.register(this);
   }
 
@@ -50,13 +57,13 @@ final class SimulatedConnection implements Connection {
       Service service,
       Handler handler) {
     SimulatedConnection client =
-        new SimulatedConnection(network, process.getMachine(), remote, null);
+        new SimulatedConnection(network, process.getMachine(), remote, service, null);
     client.process = process;
     client.handler = handler;
     // The handshake takes a round trip.
     client.lastArrivalTime =
         network.scheduler.getTime() + 2 * network.drawLatency(process.getMachine(), remote);
-    client.transmit(() -> client.peer.accept(service));
+    client.transmit(client.peer::accept);
     return client;
   }
 
@@ -77,7 +84,7 @@ final class SimulatedConnection implements Connection {
     if (scheduler.isTracing()) {
       scheduler.trace(localMachine.getId() + " > " + remoteMachine.getId() + " " + message);
     }
-    long duplicateDelay = network.drawDuplicateDelay(message);
+    long duplicateDelay = network.drawDuplicateDelay(service, message);
     if (duplicateDelay >= 0) {
       byte[] copy = writer.toByteArray();
       scheduler.schedule(duplicateDelay, () -> transmitMessage(copy, copy.length));
@@ -174,7 +181,7 @@ final class SimulatedConnection implements Connection {
     }
   }
 
-  private void accept(Service service) {
+  private void accept() {
     SimulatedProcess owner = localMachine.getProcess();
     Function<Connection, Handler> acceptor =
         owner == null ? null : network.findAcceptor(owner, service);

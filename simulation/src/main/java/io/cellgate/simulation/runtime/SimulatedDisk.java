@@ -24,6 +24,8 @@ public final class SimulatedDisk {
 
   /** Returns the disk as {@code process} sees it. {@code syncListener} gets each durable write. */
   public Disk attach(SimulatedProcess process, Consumer<byte[]> syncListener) {
+    // A power loss can leave bytes durable that no sync covered.
+    durableFiles.values().forEach(file -> syncListener.accept(file.readDurableBytes()));
     return new Attachment(process, syncListener);
   }
 

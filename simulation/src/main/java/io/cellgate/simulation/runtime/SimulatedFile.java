@@ -35,6 +35,10 @@ final class SimulatedFile {
     return current;
   }
 
+  byte[] readDurableBytes() {
+    return durable.read(0, durable.getSize());
+  }
+
   void write(int offset, byte[] bytes) {
     apply(new Change(offset, bytes.clone()));
   }

@@ -16,7 +16,6 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +37,7 @@ public final class SimulatedNetwork {
   private final List<BiPredicate<Machine, Machine>> partitions = new ArrayList<>();
   private final List<Delay> delays = new ArrayList<>();
   private final List<SendListener> sendListeners = new ArrayList<>();
-  private Predicate<Message> duplicationFilter = _ -> false;
+  private BiPredicate<Service, Message> duplicationFilter = (_, _) -> false;
 
   /** Observes each message just after it was queued. It may kill or stall the sender. */
   @FunctionalInterface
@@ -90,7 +89,7 @@ public final class SimulatedNetwork {
   }
 
   /** Delivers each message that {@code filter} accepts a second time, after later messages. */
-  public void setDuplicationFilter(Predicate<Message> filter) {
+  public void setDuplicationFilter(BiPredicate<Service, Message> filter) {
     duplicationFilter = filter;
   }
 
@@ -109,8 +108,10 @@ public final class SimulatedNetwork {
   }
 
   /** Returns the time until a duplicate of {@code message} is sent, or -1 for no duplicate. */
-  long drawDuplicateDelay(Message message) {
-    return duplicationFilter.test(message) ? random.nextLong(1L << random.nextInt(10, 32)) : -1;
+  long drawDuplicateDelay(Service service, Message message) {
+    return duplicationFilter.test(service, message)
+        ? random.nextLong(1L << random.nextInt(10, 32))
+        : -1;
   }
 
   boolean isBlocked(Machine sender, Machine receiver) {

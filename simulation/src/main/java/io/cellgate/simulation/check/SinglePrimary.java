@@ -1,0 +1,61 @@
+package io.cellgate.simulation.check;
+
+import io.cellgate.replication.EntryId;
+import io.cellgate.replication.LogEntry;
+import io.cellgate.simulation.runtime.InvariantViolation;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * Watches the copies of one shard: a term has one primary, no lease outlasts a later election, all
+ * copies commit the same entries, and positions increase along them.
+ */
+public final class SinglePrimary {
+  private record CommittedEntry(EntryId id, int payloadHash, String nodeId) {}
+
+  private final NavigableMap<Long, String> primariesByTerm = new TreeMap<>();
+  private final Map<Long, CommittedEntry> entriesByIndex = new HashMap<>();
+
+  public void recordElection(String nodeId, long term) {
+    String earlier = primariesByTerm.put(term, nodeId);
+    if (earlier != null) {
+      throw createViolation(
+          "%s and %s were both elected in term %d".formatted(earlier, nodeId, term));
+    }
+  }
+
+  /** Returns the highest term that has had a primary, or 0. */
+  public long getHighestTerm() {
+    return primariesByTerm.isEmpty() ? 0 : primariesByTerm.lastKey();
+  }
+
+  /** Checks a lease of {@code term} that was asked for when the highest term was as given. */
+  public void checkLease(String nodeId, long term, long highestTerm) {
+    if (term < highestTerm) {
+      throw createViolation(
+          "%s has a lease in term %d after %s was elected in term %d"
+              .formatted(nodeId, term, primariesByTerm.get(highestTerm), highestTerm));
+    }
+  }
+
+  public void recordCommitted(String nodeId, LogEntry entry) {
+    CommittedEntry current =
+        new CommittedEntry(entry.getId(), Arrays.hashCode(entry.payload()), nodeId);
+    CommittedEntry known = entriesByIndex.putIfAbsent(entry.index(), current);
+    if (known != null
+        && !(known.id().equals(current.id()) && known.payloadHash() == current.payloadHash())) {
+      throw createViolation("one index has two committed entries: " + known + " and " + current);
+    }
+    CommittedEntry previous = entriesByIndex.get(entry.index() - 1);
+    if (previous != null && previous.id().position() >= entry.position()) {
+      throw createViolation("the position does not increase from " + previous + " to " + current);
+    }
+  }
+
+  private static InvariantViolation createViolation(String detail) {
+    return new InvariantViolation("SinglePrimary", detail);
+  }
+}

@@ -1,0 +1,155 @@
+package io.cellgate.simulation.workload;
+
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.error.ErrorCode;
+import io.cellgate.core.shard.Cursor;
+import io.cellgate.core.shard.KeyRange;
+import io.cellgate.core.shard.ShardProgram;
+import io.cellgate.core.shard.ShardRequest;
+import io.cellgate.core.shard.ShardView;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The only program of the simulation. Every row is a list of the writes that it received, so one
+ * read reveals a row's whole history. A row is stored under one of two adjacent keys, and an
+ * odd-numbered row changes between them at each write, which makes a delete and an insert.
+ *
+ * <p>The output is a sequence of (operation index, row key, value).
+ */
+public final class ListProgram implements ShardProgram {
+  /** The error of {@link Operation.Kind#FAIL}. */
+  static final ErrorCode REQUESTED_ERROR = ClusterError.UNSUPPORTED;
+
+  private static final byte[] ENCODED_PROGRAM = {1};
+  private static final byte[] NO_KEY = {};
+
+  /** Operation {@code i} writes the id {@code firstWriteId + i}. */
+  static ShardRequest createRequest(
+      int shard, List<Operation> operations, int firstWriteId, int pageSize) {
+    ByteWriter arguments = new ByteWriter().writeInt(firstWriteId).writeVarInt(pageSize);
+    arguments.writeList(operations, Operation::writeTo);
+    return new ShardRequest(shard, ENCODED_PROGRAM, arguments.toByteArray(), null);
+  }
+
+  /** Returns a request for all rows of {@code shard} in one page. */
+  public static ShardRequest createFullScan(int shard) {
+    return createRequest(shard, List.of(Statement.FULL_SCAN), 0, Integer.MAX_VALUE);
+  }
+
+  @Override
+  public byte @Nullable [] execute(
+      ShardView view, byte[] arguments, byte @Nullable [] continuation, ByteWriter output) {
+    ByteReader reader = new ByteReader(arguments);
+    int firstWriteId = reader.readInt();
+    PageWriter page = new PageWriter(view, output, reader.readVarInt());
+    List<Operation> operations = reader.readList(Operation::readFrom);
+    byte[] lastKey = NO_KEY;
+    if (continuation != null) {
+      ByteReader state = new ByteReader(continuation);
+      page.operationIndex = state.readVarInt();
+      lastKey = state.readBytes();
+    }
+    while (page.operationIndex < operations.size()) {
+      if (page.remainingRowCount <= 0) {
+        return new ByteWriter().writeVarInt(page.operationIndex).writeBytes(lastKey).toByteArray();
+      }
+      lastKey = page.run(operations.get(page.operationIndex), firstWriteId, lastKey);
+      if (lastKey.length == 0) {
+        page.operationIndex++;
+      }
+    }
+    return null;
+  }
+
+  private static byte[] encodeKey(int key, int slot) {
+    return new byte[] {(byte) key, (byte) slot};
+  }
+
+  private static final class PageWriter {
+    final ShardView view;
+    final ByteWriter output;
+    int remainingRowCount;
+    int operationIndex;
+
+    PageWriter(ShardView view, ByteWriter output, int pageSize) {
+      this.view = view;
+      this.output = output;
+      this.remainingRowCount = pageSize;
+    }
+
+    /** Returns the last key of an unfinished scan, or an empty key if the operation is done. */
+    byte[] run(Operation operation, int firstWriteId, byte[] lastKey) {
+      int key = operation.key();
+      switch (operation.kind()) {
+        case SCAN, SCAN_DESCENDING -> {
+          return scan(operation, lastKey);
+        }
+        case GET -> readRow(key, view::get);
+        case LOCK -> readRow(key, view::getForUpdate);
+        case APPEND -> append(key, readRow(key, view::getForUpdate), firstWriteId);
+        case GET_AND_APPEND -> append(key, readRow(key, view::get), firstWriteId);
+        case GUARD -> guard(key);
+        case FAIL -> throw REQUESTED_ERROR.toException("the workload requested this failure");
+      }
+      return NO_KEY;
+    }
+
+    private byte[] scan(Operation operation, byte[] lastKey) {
+      boolean descending = operation.kind() == Operation.Kind.SCAN_DESCENDING;
+      byte[] start = encodeKey(operation.key(), 0);
+      byte[] end = encodeKey(operation.endKey(), 0);
+      KeyRange range =
+          lastKey.length == 0
+              ? new KeyRange(start, end)
+              : descending
+                  ? new KeyRange(start, lastKey)
+                  : new KeyRange(KeyRange.getSuccessor(lastKey), end);
+      try (Cursor cursor = view.scan(range, descending)) {
+        while (cursor.advance()) {
+          writeRow(cursor.getKey(), cursor.getValue());
+          if (remainingRowCount <= 0) {
+            return cursor.getKey();
+          }
+        }
+      }
+      return NO_KEY;
+    }
+
+    private byte @Nullable [] readRow(int key, Function<byte[], byte @Nullable []> read) {
+      byte[] found = null;
+      for (int slot = 0; slot <= key % 2; slot++) {
+        byte[] value = read.apply(encodeKey(key, slot));
+        if (value != null) {
+          writeRow(encodeKey(key, slot), value);
+          found = value;
+        }
+      }
+      return found;
+    }
+
+    private void append(int key, byte @Nullable [] oldValue, int firstWriteId) {
+      byte[] value = ListValue.append(oldValue, firstWriteId + operationIndex);
+      int slot = key % 2 * (value.length / Integer.BYTES % 2);
+      view.put(encodeKey(key, slot), value);
+      if (key % 2 == 1 && oldValue != null) {
+        view.delete(encodeKey(key, 1 - slot));
+      }
+    }
+
+    private void guard(int key) {
+      byte[] value = readRow(key, view::get);
+      if (value != null) {
+        view.requireValue(encodeKey(key, 0), value);
+      }
+    }
+
+    private void writeRow(byte[] storedKey, byte[] value) {
+      output.writeVarInt(operationIndex).writeByte(storedKey[0]).writeBytes(value);
+      remainingRowCount--;
+    }
+  }
+}

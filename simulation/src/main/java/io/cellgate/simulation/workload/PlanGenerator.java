@@ -1,0 +1,175 @@
+package io.cellgate.simulation.workload;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.cellgate.simulation.workload.Operation.Kind;
+import io.cellgate.simulation.workload.SessionPlan.Mode;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/** Draws random session plans. Each generator uses a random subset of the session shapes. */
+public final class PlanGenerator {
+  /** Even, so that its stored key never changes. */
+  private static final int GUARDED_KEY = 0;
+
+  private static final int MAX_SHARDS_PER_SCAN = 8;
+
+  private final SplittableRandom random;
+  private final int shardCount;
+  private final int rowsPerShard;
+  private final List<Supplier<SessionPlan>> shapes = new ArrayList<>();
+
+  public PlanGenerator(SplittableRandom random, int shardCount) {
+    this.random = random;
+    this.shardCount = shardCount;
+    this.rowsPerShard = 2 << random.nextInt(5);
+    shapes.add(this::drawTransfer);
+    shapes.add(this::drawReplicaRead);
+    List<Supplier<SessionPlan>> optionalShapes =
+        List.of(
+            this::drawTransfer,
+            this::drawIncrement,
+            this::drawInteractiveTransaction,
+            this::drawLockOnlyParticipant,
+            this::drawGuardedWrite,
+            this::drawReplicaRead,
+            this::drawTightRead,
+            this::drawPrimaryRead,
+            this::drawLongSnapshot);
+    for (Supplier<SessionPlan> shape : optionalShapes) {
+      shapes.addAll(Collections.nCopies(Math.max(0, random.nextInt(-1, 4)), shape));
+    }
+  }
+
+  SessionPlan drawPlan() {
+    return shapes.get(random.nextInt(shapes.size())).get();
+  }
+
+  /** Writes several rows at once, or one by one in an order that can deadlock. */
+  private SessionPlan drawTransfer() {
+    Row[] rows = drawRows(2 + random.nextInt(3) / 2);
+    if (random.nextInt(3) > 0) {
+      return createTransaction(Mode.AUTOCOMMIT, Statement.create(Kind.APPEND, rows));
+    }
+    return createTransaction(
+        Mode.COMMIT,
+        Arrays.stream(rows)
+            .map(row -> Statement.create(Kind.APPEND, row))
+            .toArray(Statement[]::new));
+  }
+
+  private SessionPlan drawIncrement() {
+    return createTransaction(Mode.AUTOCOMMIT, Statement.create(Kind.APPEND, drawRows(1)));
+  }
+
+  private SessionPlan drawInteractiveTransaction() {
+    Statement[] statements = new Statement[random.nextInt(1, 5)];
+    for (int index = 0; index < statements.length; index++) {
+      Statement statement =
+          switch (random.nextInt(6)) {
+            case 0, 1 -> drawRead();
+            case 2 -> Statement.create(Kind.LOCK, drawRows(1));
+            case 3 -> Statement.create(Kind.GET_AND_APPEND, drawRows(random.nextInt(1, 3)));
+            default -> Statement.create(Kind.APPEND, drawRows(random.nextInt(1, 4)));
+          };
+      if (random.nextInt(8) == 0) {
+        addOperation(statement, new Operation(Kind.FAIL, 0, 0));
+      }
+      statement = statement.withPageSize(drawPageSize()).withDelay(drawDelay());
+      statements[index] = random.nextInt(6) == 0 ? statement.withRollback() : statement;
+    }
+    Mode[] modes = {Mode.AUTOCOMMIT, Mode.COMMIT, Mode.COMMIT, Mode.ROLLBACK};
+    return createTransaction(modes[random.nextInt(modes.length)], statements);
+  }
+
+  private SessionPlan drawLockOnlyParticipant() {
+    return createTransaction(
+        Mode.COMMIT,
+        Statement.create(Kind.LOCK, drawRows(1)),
+        Statement.create(Kind.APPEND, drawRows(1)).withDelay(drawDelay()));
+  }
+
+  /** Writes under a guard on each shard, while other sessions change the guarded rows. */
+  private SessionPlan drawGuardedWrite() {
+    Statement statement = Statement.create(Kind.APPEND, drawRows(random.nextInt(1, 3)));
+    statement
+        .operations()
+        .values()
+        .forEach(list -> list.addFirst(new Operation(Kind.GUARD, GUARDED_KEY)));
+    return createTransaction(random.nextBoolean() ? Mode.COMMIT : Mode.AUTOCOMMIT, statement);
+  }
+
+  private SessionPlan drawReplicaRead() {
+    return SessionPlan.create(Mode.CUT, drawReads());
+  }
+
+  private SessionPlan drawTightRead() {
+    return drawReplicaRead().withLimit(MILLISECONDS.toNanos(50L << random.nextInt(6)));
+  }
+
+  private SessionPlan drawPrimaryRead() {
+    return createTransaction(random.nextBoolean() ? Mode.COMMIT : Mode.ROLLBACK, drawReads());
+  }
+
+  private SessionPlan drawLongSnapshot() {
+    long delay = random.nextInt(4) == 0 ? random.nextLong(SECONDS.toNanos(10)) : drawDelay();
+    return SessionPlan.create(Mode.LONG_SNAPSHOT, drawRead(), drawRead().withDelay(delay));
+  }
+
+  private SessionPlan createTransaction(Mode mode, Statement... statements) {
+    return SessionPlan.create(mode, statements)
+        .withLimit(MILLISECONDS.toNanos(100L << random.nextInt(7)));
+  }
+
+  private Statement[] drawReads() {
+    Statement[] statements = new Statement[random.nextInt(1, 4)];
+    Arrays.setAll(statements, index -> drawRead().withDelay(index == 0 ? 0 : drawDelay()));
+    return statements;
+  }
+
+  private Statement drawRead() {
+    if (random.nextInt(3) == 0) {
+      return Statement.create(Kind.GET, drawRows(random.nextInt(1, 4)));
+    }
+    Map<Integer, List<Operation>> operations = new TreeMap<>();
+    for (int count = random.nextInt(1, MAX_SHARDS_PER_SCAN); count > 0; count--) {
+      int key = random.nextInt(3) == 0 ? random.nextInt(rowsPerShard) : 0;
+      Kind kind = random.nextBoolean() ? Kind.SCAN : Kind.SCAN_DESCENDING;
+      int endKey = random.nextBoolean() ? rowsPerShard : random.nextInt(key, rowsPerShard) + 1;
+      operations.put(
+          drawSkewed(shardCount), new ArrayList<>(List.of(new Operation(kind, key, endKey))));
+    }
+    return new Statement(operations, 0, drawPageSize(), false);
+  }
+
+  private void addOperation(Statement statement, Operation operation) {
+    List<List<Operation>> lists = List.copyOf(statement.operations().values());
+    lists.get(random.nextInt(lists.size())).add(operation);
+  }
+
+  private Row[] drawRows(int count) {
+    Row[] rows = new Row[count];
+    Arrays.setAll(rows, _ -> new Row(drawSkewed(shardCount), drawSkewed(rowsPerShard)));
+    return rows;
+  }
+
+  private int drawSkewed(int bound) {
+    return random.nextInt(random.nextBoolean() ? bound : Math.min(bound, 4));
+  }
+
+  private int drawPageSize() {
+    return random.nextInt(3) == 0 ? random.nextInt(1, 2 + rowsPerShard / 2) : Integer.MAX_VALUE;
+  }
+
+  /** Mostly short, but sometimes longer than a failover or than the retained history. */
+  private long drawDelay() {
+    return random.nextLong(MILLISECONDS.toNanos(random.nextInt(25) == 0 ? 8000 : 60));
+  }
+}

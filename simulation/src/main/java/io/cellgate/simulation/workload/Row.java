@@ -1,0 +1,4 @@
+package io.cellgate.simulation.workload;
+
+/** The address of one list. */
+public record Row(int shard, int key) {}

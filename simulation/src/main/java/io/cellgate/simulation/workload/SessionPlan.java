@@ -1,0 +1,39 @@
+package io.cellgate.simulation.workload;
+
+import io.cellgate.core.shard.Cluster;
+import java.util.List;
+
+/**
+ * What a client intends to do in one session.
+ *
+ * @param token the position that the session must not read below, or 0
+ * @param limitNanos the maximum staleness of a replica session, or a transaction's lock timeout
+ */
+public record SessionPlan(Mode mode, List<Statement> statements, long token, long limitNanos) {
+  /** How the session starts and ends. */
+  public enum Mode {
+    CUT,
+    LONG_SNAPSHOT,
+    /** A transaction whose last statement also commits. */
+    AUTOCOMMIT,
+    COMMIT,
+    ROLLBACK;
+
+    public boolean isTransaction() {
+      return this != CUT && this != LONG_SNAPSHOT;
+    }
+  }
+
+  /** Returns a plan with no token and the default limit. */
+  public static SessionPlan create(Mode mode, Statement... statements) {
+    return new SessionPlan(mode, List.of(statements), 0, Cluster.MAX_STALENESS_NANOS);
+  }
+
+  public SessionPlan withToken(long newToken) {
+    return new SessionPlan(mode, statements, newToken, limitNanos);
+  }
+
+  public SessionPlan withLimit(long newLimitNanos) {
+    return new SessionPlan(mode, statements, token, newLimitNanos);
+  }
+}

@@ -1,0 +1,114 @@
+package io.cellgate.simulation.workload;
+
+import io.cellgate.core.error.DatabaseException;
+import io.cellgate.simulation.runtime.Scheduler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** What one client session sent and got back. Times are the scheduler's. */
+public final class SessionRecord {
+  static final int WRITE_IDS_PER_SESSION = 4096;
+
+  /** What the client may conclude about its writes. */
+  public enum Outcome {
+    /** The commit was never sent, or it failed with a definite error. */
+    NOT_COMMITTED,
+    UNKNOWN,
+    COMMITTED
+  }
+
+  private final int id;
+  private final String routerId;
+  private final SessionPlan plan;
+  private final long startTime;
+  final List<Observation> observations = new ArrayList<>();
+
+  /** The writes that a commit would make, by write id. */
+  final NavigableMap<Integer, Row> writes = new TreeMap<>();
+
+  Outcome outcome = Outcome.NOT_COMMITTED;
+  @Nullable DatabaseException error;
+  long position;
+  long endTime = -1;
+
+  SessionRecord(int id, String routerId, SessionPlan plan, long startTime) {
+    this.id = id;
+    this.routerId = routerId;
+    this.plan = plan;
+    this.startTime = startTime;
+  }
+
+  public static int getSessionId(int writeId) {
+    return writeId / WRITE_IDS_PER_SESSION;
+  }
+
+  public int getId() {
+    return id;
+  }
+
+  public SessionPlan getPlan() {
+    return plan;
+  }
+
+  public long getStartTime() {
+    return startTime;
+  }
+
+  public boolean isFinished() {
+    return endTime >= 0;
+  }
+
+  /** Returns whether every statement, and the commit if there is one, succeeded. */
+  public boolean isSuccessful() {
+    return isFinished() && error == null;
+  }
+
+  /** Returns when the client got its last answer, which for a commit is the acknowledgement. */
+  public long getEndTime() {
+    return endTime;
+  }
+
+  public boolean isAcknowledgedBefore(long time) {
+    return outcome == Outcome.COMMITTED && endTime < time;
+  }
+
+  public List<Observation> getObservations() {
+    return observations;
+  }
+
+  public Map<Integer, Row> getWrites() {
+    return writes;
+  }
+
+  public Outcome getOutcome() {
+    return outcome;
+  }
+
+  public @Nullable DatabaseException getError() {
+    return error;
+  }
+
+  /** Returns the last token that the client received, or 0. */
+  public long getPosition() {
+    return position;
+  }
+
+  @Override
+  public String toString() {
+    return "session %d (%s on %s from %s to %s, token %d, position %d, %s%s)"
+        .formatted(
+            id,
+            plan.mode(),
+            routerId,
+            Scheduler.formatTime(startTime),
+            isFinished() ? Scheduler.formatTime(endTime) : "no end",
+            plan.token(),
+            position,
+            outcome,
+            error == null ? "" : ", error " + error.getCode() + ": " + error.getMessage());
+  }
+}

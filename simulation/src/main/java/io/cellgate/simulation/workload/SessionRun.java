@@ -1,0 +1,198 @@
+package io.cellgate.simulation.workload;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.runtime.Callback;
+import io.cellgate.core.shard.Cluster;
+import io.cellgate.core.shard.Page;
+import io.cellgate.core.shard.ShardSession;
+import io.cellgate.core.shard.Transaction;
+import io.cellgate.simulation.runtime.InvariantViolation;
+import io.cellgate.simulation.runtime.Scheduler;
+import io.cellgate.simulation.workload.SessionPlan.Mode;
+import io.cellgate.simulation.workload.SessionRecord.Outcome;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Runs one {@link SessionPlan} on a router's event loop, and records what it gets back. */
+final class SessionRun {
+  private final SessionRecord record;
+  private final SessionPlan plan;
+  private final Gateway gateway;
+  private final Scheduler scheduler;
+  private final Runnable onFinished;
+  private @Nullable ShardSession session;
+  private int statementIndex;
+  private int nextWriteId;
+  private boolean interrupted;
+
+  SessionRun(SessionRecord record, Gateway gateway, Scheduler scheduler, Runnable onFinished) {
+    this.record = record;
+    this.plan = record.getPlan();
+    this.gateway = gateway;
+    this.scheduler = scheduler;
+    this.onFinished = onFinished;
+    this.nextWriteId = record.getId() * SessionRecord.WRITE_IDS_PER_SESSION;
+  }
+
+  /** Returns whether the session is unfinished although its router is alive. */
+  boolean isPending() {
+    return !record.isFinished() && gateway.process().isAlive();
+  }
+
+  SessionRecord getRecord() {
+    return record;
+  }
+
+  void start() {
+    Cluster cluster = gateway.cluster();
+    switch (plan.mode()) {
+      case CUT -> handleOpened(cluster.openCut(plan.token(), plan.limitNanos()));
+      case LONG_SNAPSHOT ->
+          cluster.openLongSnapshot(
+              plan.token(), plan.limitNanos(), createCallback(this::handleOpened, this::finish));
+      case AUTOCOMMIT, COMMIT, ROLLBACK ->
+          handleOpened(cluster.beginTransaction(plan.token(), plan.limitNanos()));
+    }
+  }
+
+  /** Closes the session at an arbitrary moment, as a client that disconnects does. */
+  void interrupt() {
+    if (session != null && !record.isFinished()) {
+      interrupted = true;
+      session.close();
+    }
+  }
+
+  private void handleOpened(ShardSession opened) {
+    session = opened;
+    scheduleStatement();
+  }
+
+  private void scheduleStatement() {
+    if (statementIndex < plan.statements().size()) {
+      Statement statement = plan.statements().get(statementIndex++);
+      gateway.process().schedule(statement.delayNanos(), () -> startStatement(statement));
+    } else if (plan.mode() == Mode.COMMIT && !interrupted) {
+      record.outcome = Outcome.UNKNOWN;
+      getTransaction().commit(createCallback(this::handleCommitted, this::finish));
+    } else {
+      finish(interrupted ? createInterruption() : null);
+    }
+  }
+
+  private void startStatement(Statement statement) {
+    if (interrupted) {
+      finish(createInterruption());
+      return;
+    }
+    StatementRun run = new StatementRun(record, statement, nextWriteId, scheduler.getTime());
+    nextWriteId = run.getNextWriteId();
+    int savepoint = plan.mode().isTransaction() ? getTransaction().createSavepoint() : 0;
+    sendBatch(statement, run, savepoint);
+  }
+
+  private void sendBatch(Statement statement, StatementRun run, int savepoint) {
+    boolean commits = plan.mode() == Mode.AUTOCOMMIT && statementIndex == plan.statements().size();
+    Callback<List<Page>> callback =
+        createCallback(
+            pages -> {
+              run.addPages(pages);
+              if (!run.getRequests().isEmpty()) {
+                record.outcome = Outcome.NOT_COMMITTED;
+                sendBatch(statement, run, savepoint);
+                return;
+              }
+              run.recordObservations();
+              record.position = requireNonNull(session).getPosition();
+              if (commits) {
+                handleCommitted(record.position);
+              } else if (statement.rolledBack()) {
+                rollBackStatement(run, savepoint);
+              } else {
+                scheduleStatement();
+              }
+            },
+            error -> {
+              if (!commits
+                  && session instanceof Transaction transaction
+                  && transaction.isActive()) {
+                rollBackStatement(run, savepoint);
+              } else {
+                finish(error);
+              }
+            });
+    if (commits) {
+      record.outcome = Outcome.UNKNOWN;
+      getTransaction().executeAndCommit(run.getRequests(), callback);
+    } else {
+      requireNonNull(session).execute(run.getRequests(), callback);
+    }
+  }
+
+  private void rollBackStatement(StatementRun run, int savepoint) {
+    run.discardWrites();
+    getTransaction().rollbackTo(savepoint);
+    scheduleStatement();
+  }
+
+  private void handleCommitted(long position) {
+    record.outcome = Outcome.COMMITTED;
+    record.position = position;
+    finish(null);
+  }
+
+  private void finish(@Nullable DatabaseException error) {
+    record.endTime = scheduler.getTime();
+    record.error = error;
+    if (error != null) {
+      boolean unknown = error.hasCode(ClusterError.OUTCOME_UNKNOWN);
+      record.outcome = unknown ? Outcome.UNKNOWN : Outcome.NOT_COMMITTED;
+    }
+    if (session != null) {
+      session.close();
+    }
+    onFinished.run();
+  }
+
+  private Transaction getTransaction() {
+    return (Transaction) requireNonNull(session);
+  }
+
+  private static DatabaseException createInterruption() {
+    return ClusterError.INTERRUPTED.toException("the client disconnected between statements");
+  }
+
+  /** Returns a callback that fails the run if it is called twice or with an internal error. */
+  private <T> Callback<T> createCallback(
+      Consumer<T> onSuccess, Consumer<DatabaseException> onFailure) {
+    return new Callback<>() {
+      private boolean called;
+
+      @Override
+      public void onSuccess(T result) {
+        markCalled();
+        onSuccess.accept(result);
+      }
+
+      @Override
+      public void onFailure(DatabaseException error) {
+        markCalled();
+        if (error.hasCode(ClusterError.INTERNAL)) {
+          throw new InvariantViolation("NoUncaughtException", record + ": " + error.getMessage());
+        }
+        onFailure.accept(error);
+      }
+
+      private void markCalled() {
+        if (called) {
+          throw new InvariantViolation("CallbackRunsOnce", record + " got a second answer");
+        }
+        called = true;
+      }
+    };
+  }
+}
