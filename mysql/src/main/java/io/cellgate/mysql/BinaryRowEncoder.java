@@ -31,7 +31,7 @@ final class BinaryRowEncoder {
               ? firstByte
               : (int) WireFormat.getInteger(row, offset + 1, lengthByteCount);
       offset = start + length;
-      writeValue(output, columns.getType(column), row, start, offset);
+      writeValue(output, columns.getDefinitions().get(column).type(), row, start, offset);
     }
   }
 

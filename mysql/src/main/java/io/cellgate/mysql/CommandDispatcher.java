@@ -3,7 +3,6 @@ package io.cellgate.mysql;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cellgate.core.error.DatabaseException;
-import io.cellgate.core.runtime.Callback;
 
 /** Decodes the commands of an authenticated connection and passes them to its handler. */
 final class CommandDispatcher {
@@ -81,12 +80,13 @@ final class CommandDispatcher {
   }
 
   private void prepareStatement(byte[] payload) {
-    Callback<PreparedStatement> callback =
-        Callback.of(statement -> addStatement(statement, payload.length), responses::writeError);
-    connection.getHandler().prepareStatement(payload, 1, callback);
+    connection
+        .getHandler()
+        .prepareStatement(
+            payload, 1, (statement, columns) -> addStatement(statement, columns, payload.length));
   }
 
-  private void addStatement(PreparedStatement statement, int textLength) {
+  private void addStatement(PreparedStatement statement, ResultColumns columns, int textLength) {
     if (connection.isClosed()) {
       return;
     }
@@ -97,7 +97,7 @@ final class CommandDispatcher {
       responses.writeError(e);
       return;
     }
-    responses.writePrepareResult(id, statement);
+    responses.writePrepareResult(id, statement.getParameterCount(), columns);
   }
 
   private void executeStatement(PayloadReader reader) {

@@ -3,6 +3,7 @@ package io.cellgate.mysql;
 import io.cellgate.core.auth.PasswordHash;
 import io.cellgate.core.runtime.Callback;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 
 /**
@@ -24,7 +25,9 @@ public interface CommandHandler {
   /** Runs the statements in {@code payload} from {@code offset}. The handler may keep the array. */
   void executeQuery(byte[] payload, int offset);
 
-  void prepareStatement(byte[] payload, int offset, Callback<PreparedStatement> callback);
+  /** Passes the statement and its result columns to {@code onPrepared}, or answers an error. */
+  void prepareStatement(
+      byte[] payload, int offset, BiConsumer<PreparedStatement, ResultColumns> onPrepared);
 
   void useDatabase(String database);
 

@@ -1,7 +1,6 @@
 package io.cellgate.mysql;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Cancellable;
@@ -14,10 +13,13 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.NetUtil;
 import java.io.IOException;
-import java.net.SocketAddress;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,6 +52,8 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
   private boolean isClosed;
   private Cancellable loginTimeout = Cancellable.NONE;
   private Cancellable writeTimeout = Cancellable.NONE;
+  private Cancellable idleCheck = Cancellable.NONE;
+  private long lastCommandNanos;
 
   public MysqlConnection(Channel channel, int id, ServerSettings settings) {
     this.channel = channel;
@@ -75,8 +79,16 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
     return id;
   }
 
-  public SocketAddress getClientAddress() {
-    return channel.remoteAddress();
+  public String getClientAddress() {
+    return channel.remoteAddress() instanceof InetSocketAddress address
+        ? NetUtil.toSocketAddressString(address)
+        : "";
+  }
+
+  /** Returns the TLS cipher suite, or "" for a plaintext connection. */
+  public String getTlsCipher() {
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    return tls == null ? "" : tls.engine().getSession().getCipherSuite();
   }
 
   public ResponseWriter getResponses() {
@@ -95,6 +107,22 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
   /** Returns false while the handler should wait for {@link CommandHandler#resumeOutput}. */
   public boolean isWritable() {
     return channel.isWritable();
+  }
+
+  /** Returns the time since the last command started. */
+  public Duration getTimeSinceLastCommand() {
+    return Duration.ofNanos(channel.eventLoop().ticker().nanoTime() - lastCommandNanos);
+  }
+
+  /** Closes the connection when it is idle and its last command started {@code timeout} ago. */
+  public void setIdleTimeout(Duration timeout) {
+    idleCheck.cancel();
+    Duration remaining = isCommandRunning ? timeout : timeout.minus(getTimeSinceLastCommand());
+    if (!remaining.isPositive()) {
+      close();
+    } else if (!isClosed) {
+      idleCheck = schedule(remaining, () -> setIdleTimeout(timeout));
+    }
   }
 
   public boolean isClosed() {
@@ -150,6 +178,7 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
     isClosed = true;
     loginTimeout.cancel();
     writeTimeout.cancel();
+    idleCheck.cancel();
     takeInput().release();
     decoder.releaseMemory();
     dispatcher.closeStatements();
@@ -266,6 +295,7 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
         return;
       }
       isCommandRunning = true;
+      lastCommandNanos = channel.eventLoop().ticker().nanoTime();
       if (isAuthenticated) {
         runCommand(payload);
       } else {
@@ -292,7 +322,11 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
   }
 
   private Cancellable scheduleClose(Duration delay) {
-    Future<?> task = channel.eventLoop().schedule(this::close, delay.toMillis(), MILLISECONDS);
+    return schedule(delay, this::close);
+  }
+
+  private Cancellable schedule(Duration delay, Runnable action) {
+    Future<?> task = channel.eventLoop().schedule(action, delay.toNanos(), TimeUnit.NANOSECONDS);
     return () -> task.cancel(false);
   }
 }

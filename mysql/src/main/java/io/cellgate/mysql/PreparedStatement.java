@@ -6,8 +6,6 @@ import org.jspecify.annotations.Nullable;
 public interface PreparedStatement {
   int getParameterCount();
 
-  ResultColumns getColumns();
-
   /**
    * Runs the statement and answers through {@link ResponseWriter}.
    *

@@ -73,8 +73,8 @@ public final class ResponseWriter {
   }
 
   /** Answers COM_FIELD_LIST. */
-  public void writeFieldList(List<ColumnDefinition> columns) {
-    for (ColumnDefinition column : columns) {
+  public void writeFieldList(ResultColumns columns) {
+    for (ColumnDefinition column : columns.getDefinitions()) {
       ByteBuf output = packets.beginPacket();
       column.writeTo(output);
       output.writeByte(WireFormat.NULL_MARKER);
@@ -88,9 +88,7 @@ public final class ResponseWriter {
     this.isBinary = isBinary;
   }
 
-  void writePrepareResult(int statementId, PreparedStatement statement) {
-    int parameterCount = statement.getParameterCount();
-    ResultColumns columns = statement.getColumns();
+  void writePrepareResult(int statementId, int parameterCount, ResultColumns columns) {
     packets
         .beginPacket()
         .writeByte(OK_HEADER)
@@ -165,7 +163,7 @@ public final class ResponseWriter {
   }
 
   private void endResult(int status) {
-    if ((status & StatusFlags.MORE_RESULTS) == 0) {
+    if ((status & StatusFlags.MORE_RESULTS) == 0 || connection.isClosed()) {
       connection.finishCommand();
     }
   }

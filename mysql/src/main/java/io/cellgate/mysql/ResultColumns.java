@@ -9,11 +9,11 @@ import java.util.List;
 public final class ResultColumns {
   public static final ResultColumns NONE = new ResultColumns(List.of());
 
-  private final FieldType[] types;
+  private final List<ColumnDefinition> definitions;
   private final byte[] packets;
 
   public ResultColumns(List<ColumnDefinition> columns) {
-    types = columns.stream().map(ColumnDefinition::type).toArray(FieldType[]::new);
+    definitions = List.copyOf(columns);
     ByteBuf output = Unpooled.buffer();
     for (ColumnDefinition column : columns) {
       int start = output.writerIndex();
@@ -24,12 +24,12 @@ public final class ResultColumns {
     output.release();
   }
 
-  int getCount() {
-    return types.length;
+  public int getCount() {
+    return definitions.size();
   }
 
-  FieldType getType(int columnIndex) {
-    return types[columnIndex];
+  List<ColumnDefinition> getDefinitions() {
+    return definitions;
   }
 
   /** Returns one packet per column, without sequence ids. */

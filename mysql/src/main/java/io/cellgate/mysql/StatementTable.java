@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 final class StatementTable {
   private static final int MAX_PARAMETER_COUNT = 0xFFFF;
 
-  /** An estimate of the memory of a parsed statement, per byte of its text. */
-  private static final int BYTES_PER_TEXT_BYTE = 16;
+  /** An estimate of the memory of a statement, apart from its text and parameter types. */
+  private static final int STATEMENT_OVERHEAD_BYTES = 256;
 
   private record Entry(StatementBinding binding, long reservedBytes) {}
 
@@ -30,7 +30,7 @@ final class StatementTable {
       throw ProtocolError.TOO_MANY_PARAMETERS.toException(
           "Prepared statement has more than " + MAX_PARAMETER_COUNT + " placeholders");
     }
-    long reservedBytes = (long) BYTES_PER_TEXT_BYTE * textLength;
+    long reservedBytes = STATEMENT_OVERHEAD_BYTES + textLength + 2L * statement.getParameterCount();
     settings.memoryBudget().reserve(reservedBytes);
     do {
       lastId++;

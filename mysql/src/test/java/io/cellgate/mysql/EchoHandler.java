@@ -4,6 +4,7 @@ import io.cellgate.core.auth.PasswordHash;
 import io.cellgate.core.runtime.Callback;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 
 /** Answers a query with its own bytes as the only row, and records prepared parameters. */
@@ -52,8 +53,9 @@ final class EchoHandler implements CommandHandler {
 
   /** Prepares a statement with one parameter per byte of text. */
   @Override
-  public void prepareStatement(byte[] payload, int offset, Callback<PreparedStatement> callback) {
-    callback.onSuccess(
+  public void prepareStatement(
+      byte[] payload, int offset, BiConsumer<PreparedStatement, ResultColumns> onPrepared) {
+    onPrepared.accept(
         new PreparedStatement() {
           @Override
           public int getParameterCount() {
@@ -61,16 +63,12 @@ final class EchoHandler implements CommandHandler {
           }
 
           @Override
-          public ResultColumns getColumns() {
-            return ResultColumns.NONE;
-          }
-
-          @Override
           public void execute(Object[] parameters) {
             lastParameters = parameters;
             responses.writeOk();
           }
-        });
+        },
+        ResultColumns.NONE);
   }
 
   @Override
@@ -80,7 +78,7 @@ final class EchoHandler implements CommandHandler {
 
   @Override
   public void listFields(String table) {
-    responses.writeFieldList(List.of());
+    responses.writeFieldList(COLUMNS);
   }
 
   @Override
