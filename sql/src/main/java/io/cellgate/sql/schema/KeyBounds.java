@@ -1,5 +1,7 @@
 package io.cellgate.sql.schema;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.sql.type.Assignment;
@@ -10,6 +12,7 @@ import io.cellgate.sql.type.TypeKind;
 import io.cellgate.sql.type.Values;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +54,30 @@ public final class KeyBounds {
         upper == null
             ? KeyRange.ofPrefix(prefix).end()
             : getBoundary(prefix, columnType, upper, upperInclusive));
+  }
+
+  /**
+   * Returns keys that start with {@code prefix} and include those of all values that are LIKE
+   * {@code pattern}, a String or byte[] as the column's values are.
+   */
+  public static KeyRange getLikeRange(
+      byte[] prefix, SqlType columnType, Object pattern, String escape) {
+    if (!columnType.getFamily().isStringOrBytes() || columnType.kind() == TypeKind.ENUM) {
+      return getRange(prefix, columnType, null, false, null, false);
+    }
+    String text =
+        pattern instanceof byte[] bytes ? new String(bytes, ISO_8859_1) : (String) pattern;
+    int length = 0;
+    while (length < text.length() && ("%_" + escape).indexOf(text.codePointAt(length)) < 0) {
+      length += Character.charCount(text.codePointAt(length));
+    }
+    ByteWriter writer = new ByteWriter().writeRaw(prefix).writeByte(Keys.STRING_MARKER);
+    if (pattern instanceof byte[] bytes) {
+      Keys.appendEscapedBytes(writer, Arrays.copyOf(bytes, length));
+    } else {
+      columnType.collation().appendKeyPrefix(writer, text.substring(0, length));
+    }
+    return KeyRange.ofPrefix(writer.toByteArray());
   }
 
   /** Returns the key that separates values below {@code operand} from those above it. */

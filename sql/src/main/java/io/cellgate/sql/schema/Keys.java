@@ -1,5 +1,6 @@
 package io.cellgate.sql.schema;
 
+import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.sql.type.Numbers;
 import io.cellgate.sql.type.Row;
@@ -84,9 +85,41 @@ public final class Keys {
           type.collation().appendKey(writer.writeByte(STRING_MARKER), (String) value);
         }
       }
-      case BYTES -> appendBytes(writer, (byte[]) value);
+      case BYTES ->
+          appendEscapedBytes(writer.writeByte(STRING_MARKER), (byte[]) value)
+              .writeByte(0x00)
+              .writeByte(0x01);
       case DATETIME, TIME -> appendInteger(writer, Temporals.toMicros(value));
     }
+  }
+
+  /** Returns whether {@link #readValue} can recover values of {@code type} from a key. */
+  public static boolean isDecodable(SqlType type) {
+    return type.getFamily().isExactNumber()
+        || type.getFamily().isTemporal()
+        || type.kind() == TypeKind.ENUM;
+  }
+
+  /** The inverse of {@link #appendValue}, for a type that {@link #isDecodable}. */
+  public static @Nullable Object readValue(ByteReader reader, SqlType type) {
+    int marker = reader.readByte();
+    if (marker == NULL_MARKER) {
+      return null;
+    }
+    boolean negative = marker < ZERO_MARKER;
+    byte[] bytes = reader.readRaw(negative ? ZERO_MARKER - 1 - marker : marker - ZERO_MARKER);
+    BigInteger integer =
+        new BigInteger(
+            new ByteWriter(bytes.length + 1)
+                .writeByte(negative ? -1 : 0)
+                .writeRaw(bytes)
+                .getBuffer());
+    return switch (type.getFamily()) {
+      case INTEGER -> Numbers.toIntegerValue(new BigDecimal(integer));
+      case DECIMAL -> new BigDecimal(integer, type.scale());
+      case STRING -> type.enumValues().get(integer.intValue());
+      default -> Temporals.fromMicros(type, integer.longValue());
+    };
   }
 
   private static ByteWriter startKey(long tableId) {
@@ -132,14 +165,13 @@ public final class Keys {
     writer.writeByte(negative ? ZERO_MARKER - 1 - byteCount : ZERO_MARKER + byteCount);
   }
 
-  private static void appendBytes(ByteWriter writer, byte[] bytes) {
-    writer.writeByte(STRING_MARKER);
+  static ByteWriter appendEscapedBytes(ByteWriter writer, byte[] bytes) {
     for (byte element : bytes) {
       writer.writeByte(element);
       if (element == 0) {
         writer.writeByte(0xFF);
       }
     }
-    writer.writeByte(0x00).writeByte(0x01);
+    return writer;
   }
 }

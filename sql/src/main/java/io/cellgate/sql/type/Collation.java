@@ -98,8 +98,17 @@ public enum Collation {
 
   /** Appends a prefix-free key whose unsigned byte order is the order of this collation. */
   public void appendKey(ByteWriter writer, String text) {
+    appendKeyPrefix(writer, text);
+    if (padsSpaces) {
+      appendWeight(writer, getSpaceWeight());
+    }
+    writer.writeByte(padsSpaces ? PADDING_TO_END : 0);
+  }
+
+  /** Appends the bytes that start the key of every string that starts with {@code text}. */
+  public void appendKeyPrefix(ByteWriter writer, String text) {
     WeightTable table = getTable();
-    int spaceWeight = table == null ? ' ' : table.getWeights(' ')[0];
+    int spaceWeight = getSpaceWeight();
     int spaceCount = 0;
     int[] codePointWeight = new int[1];
     for (int offset = 0; offset < text.length(); ) {
@@ -119,10 +128,11 @@ public enum Collation {
         appendWeight(writer, weight);
       }
     }
-    if (padsSpaces) {
-      appendWeight(writer, spaceWeight);
-    }
-    writer.writeByte(padsSpaces ? PADDING_TO_END : 0);
+  }
+
+  private int getSpaceWeight() {
+    WeightTable table = getTable();
+    return table == null ? ' ' : table.getWeights(' ')[0];
   }
 
   private byte[] getKey(String text) {

@@ -1,0 +1,41 @@
+package io.cellgate.sql.type;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.Chars;
+import net.jqwik.api.constraints.StringLength;
+import org.junit.jupiter.api.Test;
+
+class CollationTest {
+  @Property(tries = 20_000, seed = "1")
+  void padSpaceOrderIsThatOfPaddedStrings(
+      @ForAll @Chars({'\0', '\t', ' ', 'a', '~', '\u007F', 'é', '中'}) @StringLength(max = 4)
+          String left,
+      @ForAll @Chars({'\0', '\t', ' ', 'a', '~', '\u007F', 'é', '中'}) @StringLength(max = 4)
+          String right) {
+    assertThat(Integer.signum(Collation.BIN.compare(left, right)))
+        .isEqualTo(Integer.signum("%-4s".formatted(left).compareTo("%-4s".formatted(right))));
+    assertThat(Integer.signum(Collation.BIN_0900.compare(left, right)))
+        .isEqualTo(Integer.signum(left.compareTo(right)));
+  }
+
+  @Test
+  void collationsDifferAsInMySql() {
+    assertThat(Collation.DEFAULT.compare("Straße", "STRASSE")).isZero();
+    assertThat(Collation.DEFAULT.compare("a", "a ")).isNegative();
+    assertThat(Collation.DEFAULT.compare("😀", "😁")).isNotZero();
+    assertThat(Collation.GENERAL_CI.compare("Straße", "STRASE ")).isZero();
+    assertThat(Collation.UNICODE_CI.compare("Straße", "STRASSE ")).isZero();
+    assertThat(Collation.UNICODE_CI.compare("😀", "😁")).isZero();
+  }
+
+  @Test
+  void unknownCollationIsRefused() {
+    assertThat(Collation.forName("UTF8_general_ci")).isEqualTo(Collation.GENERAL_CI);
+    assertThatThrownBy(() -> Collation.forName("latin1_swedish_ci"))
+        .hasMessageContaining("Unknown collation: 'latin1_swedish_ci'");
+  }
+}
