@@ -235,7 +235,8 @@ public final class Consensus {
   /** Returns whether an image that ends at {@code last}, sent in {@code term}, may be installed. */
   public boolean acceptsSnapshot(long term, EntryId last) {
     return primary == null
-        && term <= log.getDurableTerm()
+        && term == log.getTerm()
+        && log.isTermDurable()
         && last.index() > copy.getCommitted().index();
   }
 

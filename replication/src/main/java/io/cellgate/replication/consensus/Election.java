@@ -15,7 +15,7 @@ import java.util.StringJoiner;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** This copy as voter and as candidate. The reasons for the timings are in failover-timing.md. */
+/** This copy as voter and as candidate. journal/failover-timing.md explains the timings. */
 final class Election {
   private static final long TIMEOUT_NANOS = ReplicatedLog.LEASE_NANOS + MILLISECONDS.toNanos(50);
   private static final long TIMEOUT_STAGGER_NANOS = MILLISECONDS.toNanos(100);

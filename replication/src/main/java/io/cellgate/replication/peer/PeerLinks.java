@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.replication.ReplicationEnvironment;
 import io.cellgate.replication.consensus.RaftMessage;
 import io.cellgate.transport.Connection;
+import io.cellgate.transport.Message;
 import io.cellgate.transport.Service;
 import java.util.List;
 import java.util.Objects;
@@ -16,8 +18,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One connection to each other copy of the shard, kept open so that an election pays no handshake.
- * The copy with the lower index dials. Each end first sends the protocol version, and then messages
- * that start with its position clock.
+ * The copy with the lower index dials. Every message starts with the protocol version, and each end
+ * greets the other with the version alone.
  */
 public final class PeerLinks {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerLinks.class);
@@ -29,6 +31,14 @@ public final class PeerLinks {
   @FunctionalInterface
   public interface Receiver {
     void onMessage(int sender, RaftMessage message);
+  }
+
+  /** A message with its sender's position clock. */
+  public record Envelope(long clockPosition, RaftMessage message) implements Message {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      message.writeTo(writer.writeVarInt(PROTOCOL_VERSION).writeLong(clockPosition));
+    }
   }
 
   private final ReplicationEnvironment environment;
@@ -62,8 +72,7 @@ public final class PeerLinks {
   public void send(int copy, RaftMessage message) {
     Connection connection = established[copy];
     if (connection != null) {
-      long position = environment.clock().getPosition();
-      connection.send(writer -> message.writeTo(writer.writeLong(position)));
+      connection.send(new Envelope(environment.clock().getPosition(), message));
     }
   }
 
@@ -98,10 +107,11 @@ public final class PeerLinks {
 
     @Override
     public void onMessage(ByteReader message) {
+      int version = message.readVarInt();
       if (!greeted) {
         greeted = true;
-        establish(requireNonNull(connection), message.readVarInt());
-      } else if (isCurrent()) {
+        establish(requireNonNull(connection), version);
+      } else if (isCurrent() && message.getRemaining() > 0) {
         environment.clock().observe(message.readLong());
         receiver.onMessage(copy, RaftMessage.readFrom(message));
       }

@@ -1,0 +1,225 @@
+package io.cellgate.simulation.replication;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.position.PositionClock;
+import io.cellgate.replication.EntryId;
+import io.cellgate.replication.LogEntry;
+import io.cellgate.replication.ReplicatedLog;
+import io.cellgate.replication.SnapshotStore;
+import io.cellgate.simulation.runtime.InvariantViolation;
+import io.cellgate.simulation.runtime.SimulatedProcess;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+
+/** A state machine whose state is a checksum of every entry applied. */
+final class ChecksumStateMachine implements ReplicatedLog.Listener, SnapshotStore {
+  private static final int SNAPSHOT_CHUNK_COUNT = 20;
+  private static final int SNAPSHOT_CHUNK_BYTES = 1000;
+
+  /** The state after the entry {@code last}. */
+  record State(EntryId last, long checksum) {
+    static final State INITIAL = new State(EntryId.NONE, 0);
+
+    State apply(LogEntry entry) {
+      return new State(entry.getId(), 31 * checksum + Arrays.hashCode(entry.payload()));
+    }
+  }
+
+  private final SimulatedCopy copy;
+  private final SimulatedProcess process;
+  private final LogInvariants invariants;
+  private final PositionClock clock;
+  private ReplicatedLog log;
+  private State state;
+  private boolean primary;
+  private long firstIndex;
+  private boolean installing;
+  private boolean applySuspended;
+  private int openSourceCount;
+  private boolean sinkOpen;
+  private long proofTime = Long.MIN_VALUE;
+  private long proofIndex;
+
+  ChecksumStateMachine(
+      SimulatedCopy copy, SimulatedProcess process, PositionClock clock, LogInvariants invariants) {
+    this.copy = copy;
+    this.process = process;
+    this.clock = clock;
+    this.invariants = invariants;
+    this.state = copy.storedState;
+  }
+
+  ReplicatedLog start(ReplicatedLog.Factory factory) {
+    log = factory.start(this, this, state.last());
+    flushPeriodically();
+    return log;
+  }
+
+  private void flushPeriodically() {
+    process.schedule(
+        MILLISECONDS.toNanos(300),
+        () -> {
+          if (!installing) {
+            copy.storedState = state;
+            log.compactThrough(state.last());
+          }
+          flushPeriodically();
+        });
+  }
+
+  boolean isPrimary() {
+    return primary;
+  }
+
+  /** Returns whether this copy is primary and has applied its term's first entry. */
+  boolean isServing() {
+    return primary && state.last().index() >= firstIndex;
+  }
+
+  State getState() {
+    return state;
+  }
+
+  int getOpenSourceCount() {
+    return openSourceCount;
+  }
+
+  long getProofAgeNanos() {
+    return process.nanoTime() - proofTime;
+  }
+
+  void setApplySuspended(boolean applySuspended) {
+    this.applySuspended = applySuspended;
+  }
+
+  /** Serves the highest snapshot that a node may, as after hearing from a clock that is ahead. */
+  void serveHighestSnapshot() {
+    if (isServing() && log.hasLease()) {
+      long position = log.getCommitted().position() + ReplicatedLog.LEASE_NANOS;
+      clock.observe(position);
+      invariants.recordSnapshot(log.getTerm(), position);
+    }
+  }
+
+  @Override
+  public void onCommit() {
+    while (!installing && !applySuspended && state.last().index() < log.getCommitted().index()) {
+      state = state.apply(log.getCommittedEntry(state.last().index() + 1));
+      invariants.checkState(state);
+    }
+  }
+
+  @Override
+  public void onElected(long term, long termFirstIndex) {
+    assertThat(primary).isFalse();
+    invariants.checkElection(copy, term, termFirstIndex);
+    primary = true;
+    firstIndex = termFirstIndex;
+  }
+
+  @Override
+  public void onDeposed() {
+    assertThat(primary).isTrue();
+    primary = false;
+  }
+
+  @Override
+  public void onFreshnessProof(long nanoTime, long index) {
+    if (nanoTime <= proofTime || index <= proofIndex || index > log.getCommitted().index()) {
+      throw new InvariantViolation("ProofOrder", "proof for index " + index + " is out of order");
+    }
+    proofTime = nanoTime;
+    proofIndex = index;
+    // Real time is read first, because the process can stall just after it reads its own clock.
+    long realTime = invariants.getRealTime();
+    invariants.checkProof(index, realTime - (long) (getProofAgeNanos() / (1 + copy.clockDrift)));
+  }
+
+  @Override
+  public Source openSource() {
+    State image = state;
+    ByteWriter writer = new ByteWriter();
+    image.last().writeTo(writer.writeLong(image.checksum()));
+    byte[] chunk = Arrays.copyOf(writer.toByteArray(), SNAPSHOT_CHUNK_BYTES);
+    openSourceCount++;
+    return new Source() {
+      private int readCount;
+
+      @Override
+      public EntryId getLastEntry() {
+        return image.last();
+      }
+
+      @Override
+      public void readChunk(Consumer<byte[]> callback) {
+        byte[] next = readCount++ < SNAPSHOT_CHUNK_COUNT ? chunk : new byte[0];
+        process.executeBlocking(() -> next, callback);
+      }
+
+      @Override
+      public void close() {
+        assertThat(--openSourceCount).isNotNegative();
+      }
+    };
+  }
+
+  @Override
+  public Sink openSink() {
+    assertThat(sinkOpen).isFalse();
+    sinkOpen = true;
+    return new ImageSink();
+  }
+
+  private final class ImageSink implements Sink {
+    private final List<byte[]> chunks = new ArrayList<>();
+    private boolean busy;
+
+    @Override
+    public void writeChunk(byte[] chunk, Runnable onWritten) {
+      runOperation(() -> chunks.add(chunk), onWritten);
+    }
+
+    @Override
+    public void install(Runnable onInstalled) {
+      assertThat(chunks).hasSize(SNAPSHOT_CHUNK_COUNT);
+      ByteReader reader = new ByteReader(chunks.getFirst());
+      long checksum = reader.readLong();
+      State image = new State(EntryId.readFrom(reader), checksum);
+      assertThat(image.last().index()).isGreaterThan(state.last().index());
+      installing = true;
+      runOperation(
+          () -> copy.storedState = image,
+          () -> {
+            state = image;
+            invariants.checkState(state);
+            sinkOpen = false;
+            onInstalled.run();
+            installing = false;
+          });
+    }
+
+    private void runOperation(Callable<?> work, Runnable callback) {
+      assertThat(busy).isFalse();
+      busy = true;
+      process.executeBlocking(
+          work,
+          _ -> {
+            busy = false;
+            callback.run();
+          });
+    }
+
+    @Override
+    public void abort() {
+      assertThat(busy).isFalse();
+      sinkOpen = false;
+    }
+  }
+}

@@ -1,0 +1,169 @@
+package io.cellgate.simulation.replication;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.replication.EntryId;
+import io.cellgate.replication.ReplicatedLog;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Elections, leases and transfers. All times are simulated. */
+final class FailoverTest {
+  private static final int SHARDS_PER_SITE = 85;
+
+  @Test
+  void preferredCopyWinsTheFirstElectionEvenIfItStartsLast() {
+    SimulatedShard shard = new SimulatedShard(1, 40, SimulatedShard.SMALL_OPTIONS);
+    shard.getCopies(1, 2, 3, 4).forEach(copy -> copy.start(/* createCluster= */ true));
+    shard.assertNoProgress();
+    shard.getCopy(0).start(/* createCluster= */ true);
+    assertThat(shard.waitUntil("a primary", () -> shard.getPrimaryIndex() == 0)).isLessThan(700);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"40, false", "40, true", "80, false", "80, true"})
+  void everyShardCommitsSoonAfterASiteLoss(int roundTripMillis, boolean partitioned) {
+    for (int seed = 0; seed < SHARDS_PER_SITE; seed++) {
+      assertThat(measureFailover(seed, roundTripMillis, partitioned))
+          .as("milliseconds to the first commit with seed %d", seed)
+          .isLessThan(1600);
+    }
+  }
+
+  static long measureFailover(long seed, int roundTripMillis, boolean partitioned) {
+    SimulatedShard shard =
+        new SimulatedShard(seed, roundTripMillis, SimulatedShard.SMALL_OPTIONS).createCluster();
+    shard.startWrites();
+    shard.runFor(shard.random.nextInt(200, 400));
+    if (partitioned) {
+      shard.isolate(shard.getCopies(0, 1));
+    } else {
+      shard.getCopies(0, 1).forEach(SimulatedCopy::powerOff);
+    }
+    return shard.waitUntil("a new primary", () -> shard.getPrimaryIndex() >= 2);
+  }
+
+  @Test
+  void onlySurvivorWithTheLongestLogWinsWithoutWaitingForItsTurn() {
+    SimulatedShard shard = SimulatedShard.create();
+    shard.getCopy(1).powerOff();
+    shard.network.partition((from, to) -> from.getSite().equals("a") && to.getSite().equals("b"));
+    shard.runFor(60);
+    shard.getCopy(0).powerOff();
+    assertThat(shard.waitUntil("a new primary", () -> shard.getPrimaryIndex() == 4))
+        .isLessThan(1400);
+  }
+
+  @Test
+  void electionCompletesWhenEveryFsyncOutlastsTheRetryInterval() {
+    SimulatedShard shard = SimulatedShard.create();
+    shard.copies.forEach(copy -> copy.machine.setDiskLatencyNanos(MILLISECONDS.toNanos(500)));
+    shard.getCopies(0, 1).forEach(SimulatedCopy::powerOff);
+    shard.waitUntilHealthy();
+    int electionCount = shard.invariants.getElectionCount();
+    shard.runFor(4000);
+    assertThat(shard.getCopy(shard.getPrimaryIndex()).log.hasLease()).isTrue();
+    assertThat(shard.invariants.getElectionCount()).isEqualTo(electionCount);
+  }
+
+  @Test
+  void isolatedPrimaryLosesItsLeaseAndItsUncommittedEntry() {
+    SimulatedShard shard = SimulatedShard.create();
+    SimulatedCopy primary = shard.getCopy(0);
+    Cancellable partition = shard.isolate(shard.getCopies(0, 1));
+    EntryId uncommitted = shard.write(primary, 100);
+    assertThat(primary.log.getUncommittedBytes()).isEqualTo(100);
+    assertThat(shard.waitUntil("lease expiry", () -> !primary.log.hasLease())).isLessThan(800);
+    shard.waitUntil("a step-down", () -> !primary.stateMachine.isPrimary());
+    shard.runFor(1000);
+    assertThat(primary.log.getStatus().problem())
+        .contains("no primary", "a-1 is verified", "c-0 is unreachable");
+    partition.cancel();
+    shard.waitUntilHealthy();
+    assertThat(shard.invariants.isCommitted(uncommitted)).isFalse();
+  }
+
+  @Test
+  void returningCopyDoesNotDisturbThePrimary() {
+    SimulatedShard shard = SimulatedShard.create();
+    Cancellable partition = shard.isolate(shard.getCopies(2, 3));
+    shard.runFor(10_000);
+    partition.cancel();
+    shard.waitUntilHealthy();
+    assertThat(shard.invariants.getElectionCount()).isOne();
+  }
+
+  @Test
+  void restartedVotersHonorTheLeaseThatTheyPromised() {
+    SimulatedShard shard = SimulatedShard.create();
+    // Copy 4 stops hearing the primary and campaigns, while 2 and 3 keep the lease alive.
+    shard.network.partition((from, to) -> from.getSite().equals("a") && to.getSite().equals("c"));
+    shard.runFor(1200);
+    shard.isolate(shard.getCopies(0, 1));
+    shard.getCopies(2, 3).forEach(SimulatedCopy::restart);
+    assertThat(shard.waitUntil("a new primary", () -> shard.getPrimaryIndex() >= 2))
+        .isGreaterThan(ReplicatedLog.LEASE_NANOS / 1_000_000);
+  }
+
+  @Test
+  void transferLosesNoEntryAndMakesNoPositionJump() {
+    SimulatedShard shard = SimulatedShard.create();
+    SimulatedCopy target = shard.getCopy(3);
+    shard.startWrites();
+    shard.runFor(500);
+    shard.getCopy(0).log.transferPrimary(3);
+    assertThat(shard.waitUntil("the transfer", target.stateMachine::isPrimary)).isLessThan(100);
+    shard.runFor(500);
+    shard.stopWrites();
+    shard.waitUntilHealthy();
+    assertThat(shard.writes).allMatch(shard.invariants::isCommitted);
+    for (int index = 1; index < shard.writes.size(); index++) {
+      assertThat(shard.writes.get(index).position() - shard.writes.get(index - 1).position())
+          .isLessThan(MILLISECONDS.toNanos(200));
+    }
+  }
+
+  @Test
+  void roleReturnsToThePreferredCopyUnlessItDrains() {
+    SimulatedShard shard = SimulatedShard.create();
+    shard.startWrites();
+    shard.getCopy(0).log.setDraining(true);
+    shard.waitUntil("a handover", () -> shard.getPrimaryIndex() == 1);
+    shard.runFor(20_000);
+    assertThat(shard.getPrimaryIndex()).isOne();
+    shard.getCopy(0).log.setDraining(false);
+    assertThat(shard.waitUntil("the failback", () -> shard.getPrimaryIndex() == 0))
+        .isBetween(5000L, 8500L);
+    shard.stopWrites();
+    shard.waitUntilHealthy();
+    assertThat(shard.writes).allMatch(shard.invariants::isCommitted);
+  }
+
+  @Test
+  void copyThatLagsInApplyingIsNotMadePrimary() {
+    SimulatedShard shard = SimulatedShard.create();
+    shard.getCopy(1).stateMachine.setApplySuspended(true);
+    shard.runFor(3000);
+    shard.getCopy(0).kill();
+    shard.runFor(20_000);
+    assertThat(shard.getPrimaryIndex()).isEqualTo(2);
+  }
+
+  @Test
+  void primaryWithAStalledDiskCommitsNothingAndHandsOver() {
+    SimulatedShard shard = SimulatedShard.create();
+    SimulatedCopy primary = shard.getCopy(0);
+    primary.machine.setDiskLatencyNanos(SECONDS.toNanos(10_000));
+    shard.runFor(100);
+    EntryId entry = shard.write(primary, 100);
+    shard.runFor(1000);
+    assertThat(shard.invariants.isCommitted(entry)).isFalse();
+    assertThat(shard.waitUntil("a new primary", () -> shard.getPrimaryIndex() > 0)).isLessThan(700);
+    assertThat(shard.invariants.isCommitted(entry)).isTrue();
+    assertThat(primary.log.getStatus().problem()).isEqualTo("a log write has stalled");
+  }
+}

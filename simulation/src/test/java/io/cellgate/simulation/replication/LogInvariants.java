@@ -1,0 +1,99 @@
+package io.cellgate.simulation.replication;
+
+import io.cellgate.replication.EntryId;
+import io.cellgate.simulation.replication.ChecksumStateMachine.State;
+import io.cellgate.simulation.runtime.InvariantViolation;
+import io.cellgate.simulation.runtime.Scheduler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** The safety properties of one shard's log, checked as its copies report events. */
+final class LogInvariants {
+  /** Allows for rounding in the conversion between a drifting clock and real time. */
+  private static final long ROUNDING_NANOS = 10;
+
+  /** {@code state} is null for an entry applied before {@link #forgetCommits}. */
+  private record Commit(State state, long time) {}
+
+  private final Scheduler scheduler;
+  private final List<SimulatedCopy> copies;
+  private final List<Commit> commits = new ArrayList<>();
+  private final NavigableMap<Long, String> primaryByTerm = new TreeMap<>();
+  private final NavigableMap<Long, Long> highestSnapshotByTerm = new TreeMap<>();
+
+  LogInvariants(Scheduler scheduler, List<SimulatedCopy> copies) {
+    this.scheduler = scheduler;
+    this.copies = copies;
+    forgetCommits();
+  }
+
+  /** Permits a different history from here on, as after accepted data loss. */
+  void forgetCommits() {
+    commits.clear();
+    commits.add(new Commit(State.INITIAL, 0));
+  }
+
+  int getElectionCount() {
+    return primaryByTerm.size();
+  }
+
+  boolean isCommitted(EntryId entry) {
+    return commits.stream()
+        .skip(entry.index())
+        .limit(1)
+        .anyMatch(commit -> commit.state() != null && commit.state().last().equals(entry));
+  }
+
+  void checkState(State state) {
+    EntryId entry = state.last();
+    if (entry.index() < commits.size()) {
+      State expected = commits.get((int) entry.index()).state();
+      if (expected != null && !expected.equals(state)) {
+        throw new InvariantViolation("Agreement", state + " differs from " + expected);
+      }
+      return;
+    }
+    while (commits.size() < entry.index()) {
+      commits.add(new Commit(null, 0));
+    }
+    commits.add(new Commit(state, scheduler.getTime()));
+    Map.Entry<Long, Long> snapshot = highestSnapshotByTerm.lowerEntry(entry.term());
+    if (snapshot != null && entry.position() <= snapshot.getValue()) {
+      throw new InvariantViolation("SnapshotsStayClosed", entry + " is below snapshot " + snapshot);
+    }
+  }
+
+  void recordSnapshot(long term, long position) {
+    highestSnapshotByTerm.merge(term, position, Math::max);
+  }
+
+  void checkElection(SimulatedCopy winner, long term, long firstIndex) {
+    String earlier = primaryByTerm.put(term, winner.getId());
+    if (earlier != null) {
+      throw new InvariantViolation("OneElectionPerTerm", earlier + " already won term " + term);
+    }
+    for (SimulatedCopy copy : copies) {
+      if (copy.isAlive() && copy.log.getTerm() < term && copy.log.hasLease()) {
+        throw new InvariantViolation(
+            "ExclusiveLease", copy.getId() + " has a lease as term " + term + " starts");
+      }
+    }
+    if (term == primaryByTerm.lastKey() && firstIndex < commits.size()) {
+      throw new InvariantViolation("PrimaryIsComplete", "term " + term + " lacks " + firstIndex);
+    }
+  }
+
+  long getRealTime() {
+    return scheduler.getTime();
+  }
+
+  /** Checks that the entry {@code index} was not yet committed at {@code realTime}. */
+  void checkProof(long index, long realTime) {
+    if (index < commits.size() && commits.get((int) index).time() + ROUNDING_NANOS < realTime) {
+      throw new InvariantViolation("Freshness", "entry " + index + " is older than its proof");
+    }
+  }
+}

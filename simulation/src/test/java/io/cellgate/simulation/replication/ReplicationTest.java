@@ -1,0 +1,144 @@
+package io.cellgate.simulation.replication;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellgate.replication.EntryId;
+import io.cellgate.replication.ReplicationOptions;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Commit latency, freshness and catch-up. All times are simulated. */
+final class ReplicationTest {
+  private static final String SNAPSHOT_COUNTER = "replication_snapshots_installed_total";
+
+  private final SimulatedShard shard = SimulatedShard.create();
+
+  private long waitUntilCommitted(SimulatedCopy copy, long position) {
+    return shard.waitUntil("the commit", () -> copy.log.getCommitted().position() >= position);
+  }
+
+  @Test
+  void remoteFollowerLearnsOfACommitBeforeThePrimary() {
+    // The primary must first hear that its followers have become verified.
+    shard.runFor(200);
+    EntryId entry = shard.write(shard.getCopy(0), 100);
+    long followerMillis = waitUntilCommitted(shard.getCopy(4), entry.position());
+    long primaryMillis = followerMillis + waitUntilCommitted(shard.getCopy(0), entry.position());
+    assertThat(followerMillis).isBetween(20L, 28L);
+    assertThat(primaryMillis).isBetween(40L, 47L);
+  }
+
+  @Test
+  void burstIsPipelinedAndSharesFsyncs() {
+    SimulatedCopy primary = shard.getCopy(0);
+    long syncCount = primary.getCounter("replication_log_syncs_total");
+    for (int count = 0; count < 1000; count++) {
+      shard.write(primary, 100);
+    }
+    assertThat(waitUntilCommitted(primary, shard.writes.getLast().position())).isLessThan(50);
+    assertThat(primary.getCounter("replication_log_syncs_total") - syncCount).isLessThan(4);
+    assertThat(primary.log.getUncommittedBytes()).isZero();
+  }
+
+  @Test
+  void idleShardKeepsEveryCopyFreshAndAnIsolatedCopyGetsNoProof() {
+    SimulatedCopy isolated = shard.getCopy(4);
+    shard.isolate(List.of(isolated));
+    shard.runFor(6000);
+    assertThat(isolated.stateMachine.getProofAgeNanos()).isGreaterThan(SECONDS.toNanos(5));
+    assertThat(shard.getCopies(0, 1, 2, 3))
+        .allMatch(copy -> copy.stateMachine.getProofAgeNanos() < MILLISECONDS.toNanos(200));
+  }
+
+  @Test
+  void requestedEntryArrivesBeforeTheIdleInterval() {
+    ReplicationOptions rarelyIdle =
+        new ReplicationOptions(SECONDS.toNanos(2), SECONDS.toNanos(5), 4096, 16384, 4096, 1 << 20);
+    SimulatedShard quiet = new SimulatedShard(1, 40, rarelyIdle).createCluster();
+    SimulatedCopy follower = quiet.getCopy(4);
+    long position = follower.clock.getPosition();
+    follower.log.requestEntryAbove(position);
+    assertThat(quiet.waitUntil("an entry", () -> follower.log.getCommitted().position() > position))
+        .isLessThan(60);
+  }
+
+  @Test
+  void requestForAFarPositionMovesNoClockAndEnds() {
+    SimulatedCopy primary = shard.getCopy(0);
+    EntryId before = primary.log.getCommitted();
+    shard.getCopy(4).log.requestEntryAbove(Long.MAX_VALUE);
+    shard.runFor(2000);
+    assertThat(primary.clock.getPosition() - before.position()).isLessThan(SECONDS.toNanos(3));
+    assertThat(primary.log.getCommitted().index() - before.index()).isLessThan(70);
+  }
+
+  @Test
+  void followersClockRaisesThePositions() {
+    long raised = shard.getCopy(4).clock.getPosition() + SECONDS.toNanos(3600);
+    shard.getCopy(4).clock.observe(raised);
+    assertThat(waitUntilCommitted(shard.getCopy(2), raised)).isLessThan(200);
+  }
+
+  private SimulatedCopy restartAfterOutage(long outageMillis) {
+    SimulatedCopy copy = shard.getCopy(4);
+    shard.startWrites();
+    shard.runFor(5000);
+    copy.kill();
+    shard.runFor(outageMillis);
+    copy.start();
+    return copy;
+  }
+
+  @Test
+  void shortOutageCatchesUpByLog() {
+    SimulatedCopy copy = restartAfterOutage(500);
+    shard.waitUntilHealthy();
+    assertThat(copy.getCounter(SNAPSHOT_COUNTER)).isZero();
+  }
+
+  @Test
+  void longOutageCatchesUpByOneSnapshot() {
+    SimulatedCopy copy = restartAfterOutage(10_000);
+    shard.waitUntilHealthy();
+    assertThat(copy.getCounter(SNAPSHOT_COUNTER)).isOne();
+    shard.waitUntil(
+        "a closed image", () -> shard.getCopy(0).stateMachine.getOpenSourceCount() == 0);
+  }
+
+  @Test
+  void slowSnapshotKeepsTheLogThatFollowsIt() {
+    ReplicationOptions slow =
+        new ReplicationOptions(
+            MILLISECONDS.toNanos(50), SECONDS.toNanos(5), 4096, 16384, 4096, 4000);
+    SimulatedShard limited = new SimulatedShard(1, 40, slow).createCluster();
+    SimulatedCopy copy = limited.getCopy(4);
+    limited.startWrites();
+    limited.runFor(5000);
+    copy.wipe();
+    copy.start();
+    assertThat(limited.waitUntil("a snapshot", () -> copy.getCounter(SNAPSHOT_COUNTER) > 0))
+        .as("milliseconds for 20,000 bytes at 4,000 a second")
+        .isGreaterThan(4000);
+    limited.waitUntil("verification", copy::isVerified);
+    assertThat(copy.getCounter(SNAPSHOT_COUNTER)).isOne();
+  }
+
+  @Test
+  void powerLossAtAnyPointOfASnapshotRecovers() {
+    shard.startWrites();
+    SimulatedCopy copy = shard.getCopy(4);
+    for (int delayMillis = 0; delayMillis < 6; delayMillis++) {
+      copy.kill();
+      shard.runFor(5000);
+      EntryId stored = copy.storedState.last();
+      copy.start();
+      shard.waitUntil("an installed image", () -> !copy.storedState.last().equals(stored));
+      shard.runFor(delayMillis);
+      copy.powerOff();
+      copy.start();
+      shard.waitUntilHealthy();
+    }
+  }
+}

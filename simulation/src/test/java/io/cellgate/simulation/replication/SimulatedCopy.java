@@ -1,0 +1,127 @@
+package io.cellgate.simulation.replication;
+
+import io.cellgate.core.position.PositionClock;
+import io.cellgate.core.runtime.Counters;
+import io.cellgate.core.topology.NodeSpec;
+import io.cellgate.replication.LogCorruptedException;
+import io.cellgate.replication.RaftLog;
+import io.cellgate.replication.ReplicatedLog;
+import io.cellgate.replication.ReplicationEnvironment;
+import io.cellgate.simulation.replication.ChecksumStateMachine.State;
+import io.cellgate.simulation.runtime.Machine;
+import io.cellgate.simulation.runtime.SimulatedDisk;
+import io.cellgate.simulation.runtime.SimulatedProcess;
+
+/** One copy of a {@link SimulatedShard}: its machine, its disks and its current process. */
+final class SimulatedCopy {
+  /** Both the log and the state machine's files. */
+  record Backup(SimulatedDisk disk, State storedState) {}
+
+  final Machine machine;
+  final double clockDrift;
+  SimulatedDisk disk = new SimulatedDisk();
+  State storedState = State.INITIAL;
+  ReplicatedLog log;
+  ChecksumStateMachine stateMachine;
+  PositionClock clock;
+  Counters counters;
+  int rebuildCount;
+
+  private final SimulatedShard shard;
+  private final NodeSpec spec;
+  private SimulatedDisk mirror = new SimulatedDisk();
+
+  SimulatedCopy(SimulatedShard shard, NodeSpec spec) {
+    this.shard = shard;
+    this.spec = spec;
+    this.clockDrift = shard.random.nextDouble(-0.02, 0.02);
+    this.machine =
+        new Machine(spec.id(), spec.site(), clockDrift, shard.scheduler, shard.random.split());
+    shard.network.addMachine(machine);
+  }
+
+  String getId() {
+    return spec.id();
+  }
+
+  boolean isAlive() {
+    return machine.getProcess() != null;
+  }
+
+  boolean isVerified() {
+    return isAlive() && log.isVerified();
+  }
+
+  void start() {
+    start(/* createCluster= */ false);
+  }
+
+  void start(boolean createCluster) {
+    SimulatedProcess process = machine.startProcess();
+    process.setExceptionHandler(exception -> handleException(process, exception));
+    clock = new PositionClock(process::nanoTime, shard.topology.getInitialPosition());
+    counters = new Counters();
+    ReplicationEnvironment environment =
+        new ReplicationEnvironment(
+            shard.topology,
+            spec,
+            process,
+            shard.network.attach(process),
+            clock,
+            disk.attach(process, _ -> {}),
+            mirror.attach(process, _ -> {}),
+            counters);
+    stateMachine = new ChecksumStateMachine(this, process, clock, shard.invariants);
+    try {
+      log = stateMachine.start(RaftLog.createFactory(environment, shard.options, createCluster));
+    } catch (LogCorruptedException exception) {
+      handleException(process, exception);
+    }
+  }
+
+  /** Rebuilds a damaged copy from its peers, as the node's process does. */
+  private void handleException(SimulatedProcess process, RuntimeException exception) {
+    if (!(exception instanceof LogCorruptedException) || !shard.corruptionExpected) {
+      process.reportException(exception);
+    }
+    rebuildCount++;
+    wipe();
+    start();
+  }
+
+  void kill() {
+    if (isAlive()) {
+      machine.getProcess().kill();
+    }
+  }
+
+  void restart() {
+    kill();
+    start();
+  }
+
+  void powerOff() {
+    machine.powerOff();
+    disk.losePower(shard.random);
+    mirror = new SimulatedDisk();
+  }
+
+  Backup createBackup() {
+    return new Backup(disk.createBackup(), storedState);
+  }
+
+  /** Kills the process and replaces its disk. The mirror stays. */
+  void restore(Backup backup) {
+    kill();
+    disk = backup.disk().createBackup();
+    storedState = backup.storedState();
+  }
+
+  void wipe() {
+    restore(new Backup(new SimulatedDisk(), State.INITIAL));
+  }
+
+  long getCounter(String name) {
+    return counters.getCounter(name).sum();
+  }
+}

@@ -1,0 +1,189 @@
+package io.cellgate.simulation.replication;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.core.topology.NodeSpec;
+import io.cellgate.core.topology.Topology;
+import io.cellgate.replication.EntryId;
+import io.cellgate.replication.ReplicationOptions;
+import io.cellgate.replication.ReplicationStatus;
+import io.cellgate.simulation.runtime.InvariantViolation;
+import io.cellgate.simulation.runtime.Machine;
+import io.cellgate.simulation.runtime.NetworkOptions;
+import io.cellgate.simulation.runtime.Scheduler;
+import io.cellgate.simulation.runtime.SimulatedNetwork;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Five production logs, placed 2+2+1 on the sites a, b and c, with no node or router above them.
+ */
+final class SimulatedShard {
+  /** Tiny sizes, so that seconds of traffic rotate segments, read the disk and need snapshots. */
+  static final ReplicationOptions SMALL_OPTIONS =
+      new ReplicationOptions(
+          MILLISECONDS.toNanos(50), SECONDS.toNanos(5), 4096, 16384, 4096, 256 << 10);
+
+  private static final long CONDITION_TIMEOUT_NANOS = SECONDS.toNanos(60);
+
+  final Scheduler scheduler =
+      new Scheduler(Boolean.getBoolean("trace") ? System.out::println : null);
+  final List<SimulatedCopy> copies = new ArrayList<>();
+  final LogInvariants invariants = new LogInvariants(scheduler, copies);
+  final SplittableRandom random;
+  final SimulatedNetwork network;
+  final Topology topology;
+  final ReplicationOptions options;
+
+  /** Every entry that {@link #write} has appended. */
+  final List<EntryId> writes = new ArrayList<>();
+
+  boolean corruptionExpected;
+  private boolean writing;
+
+  /** Creates the machines, and starts no process. */
+  SimulatedShard(long seed, int roundTripMillis, ReplicationOptions options) {
+    this.options = options;
+    random = new SplittableRandom(seed);
+    NetworkOptions networkOptions =
+        new NetworkOptions(
+            MILLISECONDS.toNanos(roundTripMillis) / 2, MILLISECONDS.toNanos(1), 1 << 20);
+    network = new SimulatedNetwork(scheduler, networkOptions, random.split());
+    List<NodeSpec> nodes =
+        Stream.of("a-0", "a-1", "b-0", "b-1", "c-0")
+            .map(id -> new NodeSpec(id, id.substring(0, 1), 0, "localhost", 0))
+            .toList();
+    topology = new Topology(seed, SECONDS.toNanos(1000), nodes, List.of());
+    nodes.forEach(node -> copies.add(new SimulatedCopy(this, node)));
+  }
+
+  /** Returns a new shard with 40 ms round trips, once every copy is verified. */
+  static SimulatedShard create() {
+    return new SimulatedShard(1, 40, SMALL_OPTIONS).createCluster();
+  }
+
+  SimulatedShard createCluster() {
+    copies.forEach(copy -> copy.start(/* createCluster= */ true));
+    waitUntilHealthy();
+    return this;
+  }
+
+  SimulatedCopy getCopy(int index) {
+    return copies.get(index);
+  }
+
+  List<SimulatedCopy> getCopies(int... indexes) {
+    return IntStream.of(indexes).mapToObj(copies::get).toList();
+  }
+
+  /** Returns the index of the copy that serves the highest term, or -1. */
+  int getPrimaryIndex() {
+    return IntStream.range(0, copies.size())
+        .filter(index -> getCopy(index).isAlive() && getCopy(index).stateMachine.isServing())
+        .boxed()
+        .max(Comparator.comparingLong(index -> getCopy(index).log.getTerm()))
+        .orElse(-1);
+  }
+
+  /** Appends a random payload on {@code copy}, which is primary. */
+  EntryId write(SimulatedCopy copy, int payloadBytes) {
+    byte[] payload = new byte[payloadBytes];
+    random.nextBytes(payload);
+    writes.add(copy.log.append(payload).getId());
+    return writes.getLast();
+  }
+
+  /** Starts appending about every 10 ms on each running copy that considers itself primary. */
+  void startWrites() {
+    writing = true;
+    scheduleWrite();
+  }
+
+  private void scheduleWrite() {
+    scheduler.schedule(
+        random.nextLong(MILLISECONDS.toNanos(20)),
+        () -> {
+          if (writing) {
+            forEachRunningPrimary(copy -> write(copy, random.nextInt(1, 200)));
+            scheduleWrite();
+          }
+        });
+  }
+
+  void forEachRunningPrimary(Consumer<SimulatedCopy> action) {
+    for (SimulatedCopy copy : copies) {
+      if (copy.isAlive()
+          && copy.machine.getProcess().isRunning()
+          && copy.stateMachine.isPrimary()) {
+        action.accept(copy);
+      }
+    }
+  }
+
+  void stopWrites() {
+    writing = false;
+  }
+
+  /** Cuts the links between {@code side} and the other copies. */
+  Cancellable isolate(List<SimulatedCopy> side) {
+    List<Machine> machines = side.stream().map(copy -> copy.machine).toList();
+    return network.partition((from, to) -> machines.contains(from) != machines.contains(to));
+  }
+
+  void runFor(long millis) {
+    scheduler.runFor(MILLISECONDS.toNanos(millis));
+  }
+
+  /** Returns the simulated milliseconds until {@code condition} held. */
+  long waitUntil(String description, BooleanSupplier condition) {
+    long start = scheduler.getTime();
+    while (!condition.getAsBoolean()) {
+      if (scheduler.getTime() - start > CONDITION_TIMEOUT_NANOS) {
+        throw new InvariantViolation("Liveness", "expected " + description + ": " + getStatuses());
+      }
+      runFor(1);
+    }
+    return TimeUnit.NANOSECONDS.toMillis(scheduler.getTime() - start);
+  }
+
+  /** Waits until every running copy is verified and has applied an entry of a serving primary. */
+  void waitUntilHealthy() {
+    waitUntil("a primary", () -> getPrimaryIndex() >= 0);
+    long index = getCopy(getPrimaryIndex()).log.getStatus().lastIndex() + 1;
+    waitUntil(
+        "verified and caught-up copies",
+        () ->
+            getPrimaryIndex() >= 0
+                && copies.stream()
+                    .filter(SimulatedCopy::isAlive)
+                    .allMatch(copy ->
+                        copy.isVerified() && copy.stateMachine.getState().last().index() >= index));
+  }
+
+  /** Checks that no copy is elected or commits anything for ten seconds. */
+  void assertNoProgress() {
+    runFor(2000);
+    List<Long> committed = getStatuses().stream().map(ReplicationStatus::committedIndex).toList();
+    int electionCount = invariants.getElectionCount();
+    runFor(10_000);
+    assertThat(getStatuses()).map(ReplicationStatus::committedIndex).isEqualTo(committed);
+    assertThat(invariants.getElectionCount()).isEqualTo(electionCount);
+  }
+
+  private List<ReplicationStatus> getStatuses() {
+    return copies.stream()
+        .filter(SimulatedCopy::isAlive)
+        .map(copy -> copy.log.getStatus())
+        .toList();
+  }
+}
