@@ -1,0 +1,53 @@
+package io.cellgate.workload.bench;
+
+import io.cellgate.workload.marketplace.Dataset;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The parameters of a run.
+ *
+ * @param readRate SELECT statements per second, from all client machines together
+ * @param sites the sites of this machine's clients; empty means every site that has a router
+ * @param connectionFactor multiplies the number of connections
+ * @param startTime when the warmup starts; null means once all clients have connected
+ */
+public record BenchmarkOptions(
+    Dataset dataset,
+    double readRate,
+    Duration warmup,
+    Duration duration,
+    Duration requestTimeout,
+    List<String> sites,
+    double connectionFactor,
+    @Nullable Instant startTime) {
+  private static final Duration DEFAULT_REQUEST_TIMEOUT = Duration.ofSeconds(10);
+
+  public BenchmarkOptions {
+    requireArgument(readRate >= 1, "the read rate must be at least 1", readRate);
+    requireArgument(!warmup.isNegative(), "the warmup must not be negative", warmup);
+    requireArgument(
+        duration.toSeconds() > 0 && duration.toNanosPart() == 0,
+        "the duration must be a positive whole number of seconds",
+        duration);
+    requireArgument(
+        requestTimeout.toMillis() > 0, "the timeout must be at least 1 ms", requestTimeout);
+    requireArgument(
+        connectionFactor > 0, "the connection factor must be positive", connectionFactor);
+  }
+
+  /** Creates the options of one client machine that has clients in every site, with no warmup. */
+  public static BenchmarkOptions createDefault(
+      Dataset dataset, double readRate, Duration duration) {
+    return new BenchmarkOptions(
+        dataset, readRate, Duration.ZERO, duration, DEFAULT_REQUEST_TIMEOUT, List.of(), 1, null);
+  }
+
+  private static void requireArgument(boolean condition, String requirement, Object value) {
+    if (!condition) {
+      throw new IllegalArgumentException(requirement + ", but is " + value);
+    }
+  }
+}

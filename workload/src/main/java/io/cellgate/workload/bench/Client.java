@@ -1,0 +1,110 @@
+package io.cellgate.workload.bench;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.cellgate.workload.client.Retries;
+import io.cellgate.workload.client.RouterAddress;
+import io.cellgate.workload.report.Interval;
+import io.cellgate.workload.report.RequestClass;
+import java.sql.SQLException;
+import java.sql.SQLTimeoutException;
+import java.time.Duration;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** One connection and its virtual thread. It sends requests of one class from one site. */
+final class Client implements AutoCloseable {
+  private final RunContext context;
+  private final RequestClass requestClass;
+  private final String site;
+  private final int clientNumber;
+  private final ArrivalSchedule schedule;
+  private @Nullable RequestExecutor executor;
+
+  Client(
+      RunContext context,
+      RequestClass requestClass,
+      String site,
+      int clientNumber,
+      ArrivalSchedule schedule) {
+    this.context = context;
+    this.requestClass = requestClass;
+    this.site = site;
+    this.clientNumber = clientNumber;
+    this.schedule = schedule;
+  }
+
+  /** Returns a connection to the router that this client should use now. */
+  RequestExecutor connect() throws SQLException {
+    RouterAddress router = context.routerSelector().selectRouter(site, clientNumber);
+    if (executor == null || !executor.getRouter().equals(router)) {
+      close();
+      executor = RequestExecutor.connect(context, router);
+    }
+    return executor;
+  }
+
+  /** Sends requests until the schedule passes the end of the run. */
+  void run(RunClock clock) throws InterruptedException {
+    RandomGenerator random = new SplittableRandom();
+    long endNanos = context.options().duration().toNanos();
+    for (long startNanos = schedule.claimArrivalNanos(random);
+        startNanos < endNanos;
+        startNanos = schedule.claimArrivalNanos(random)) {
+      clock.sleepUntil(startNanos);
+      int second = Math.toIntExact(Math.floorDiv(startNanos, SECONDS.toNanos(1)));
+      Interval.Key key = new Interval.Key(second, requestClass, site);
+      try {
+        // A request that waited too long for a connection is dropped, which bounds the backlog.
+        requireWithinTimeout(clock.getElapsedNanos() - startNanos);
+        int selectCount = executeRequest();
+        long latencyNanos = clock.getElapsedNanos() - startNanos;
+        requireWithinTimeout(latencyNanos);
+        context.timeline().recordSuccess(key, selectCount, latencyNanos);
+      } catch (SQLException e) {
+        context.timeline().recordError(key, e);
+      }
+    }
+  }
+
+  /** Retries the initial writes through transient errors, such as an election. */
+  void makeInitialWrites() throws SQLException, InterruptedException {
+    Retries.runWithRetries(() -> {
+      try {
+        connect().makeInitialWrites();
+        return true;
+      } finally {
+        close();
+      }
+    });
+  }
+
+  @Override
+  public void close() {
+    if (executor != null) {
+      executor.getSession().close();
+      executor = null;
+    }
+  }
+
+  private int executeRequest() throws SQLException {
+    RequestExecutor connected = connect();
+    try {
+      return connected.executeRequest(requestClass);
+    } catch (SQLException e) {
+      if (!connected.getSession().recoverFromError()) {
+        close();
+      }
+      throw e;
+    }
+  }
+
+  private void requireWithinTimeout(long latencyNanos) throws SQLTimeoutException {
+    Duration timeout = context.options().requestTimeout();
+    if (latencyNanos > timeout.toNanos()) {
+      throw new SQLTimeoutException(
+          "no answer within " + timeout.toMillis() + " ms of the intended start", "HYT00");
+    }
+  }
+}

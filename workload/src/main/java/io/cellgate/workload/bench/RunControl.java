@@ -1,0 +1,41 @@
+package io.cellgate.workload.bench;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.cellgate.workload.report.Event;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/** A {@link Scenario}'s access to the running clients. */
+public final class RunControl {
+  private final RunClock clock;
+  private final RouterSelector routerSelector;
+  private final Queue<Event> events = new ConcurrentLinkedQueue<>();
+
+  RunControl(RunClock clock, RouterSelector routerSelector) {
+    this.clock = clock;
+    this.routerSelector = routerSelector;
+  }
+
+  public void sleepUntilSecond(int second) throws InterruptedException {
+    clock.sleepUntil(SECONDS.toNanos(second));
+  }
+
+  /** Adds an event to the result, at the current time. */
+  public void recordEvent(String description) {
+    events.add(new Event(clock.getElapsedSeconds(), description));
+  }
+
+  /**
+   * Moves a site's clients to the other sites, or back. Clients leave a router that stops answering
+   * pings by themselves, but a partitioned router still answers its own site.
+   */
+  public void setEvacuated(String site, boolean evacuated) {
+    routerSelector.setEvacuated(site, evacuated);
+  }
+
+  List<Event> getEvents() {
+    return List.copyOf(events);
+  }
+}

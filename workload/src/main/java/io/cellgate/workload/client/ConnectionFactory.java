@@ -1,0 +1,44 @@
+package io.cellgate.workload.client;
+
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Properties;
+import org.jspecify.annotations.Nullable;
+
+/** Opens JDBC connections to routers. */
+public final class ConnectionFactory {
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
+
+  private final JdbcDriver driver;
+  private final Map<String, String> driverProperties;
+
+  /** {@code driverProperties} has the user and password, and overrides any default. */
+  public ConnectionFactory(JdbcDriver driver, Map<String, String> driverProperties) {
+    this.driver = driver;
+    this.driverProperties = Map.copyOf(driverProperties);
+  }
+
+  /** Opens a connection that fails once a response takes longer than {@code socketTimeout}. */
+  public Connection open(RouterAddress router, Duration socketTimeout) throws SQLException {
+    Properties properties = new Properties();
+    properties.setProperty("sslMode", driver.getPlaintextSslMode());
+    properties.setProperty("useServerPrepStmts", "true");
+    properties.setProperty("connectTimeout", Long.toString(CONNECT_TIMEOUT.toMillis()));
+    properties.setProperty("socketTimeout", Long.toString(socketTimeout.toMillis()));
+    properties.putAll(driverProperties);
+    return DriverManager.getConnection(driver.getUrl(router), properties);
+  }
+
+  public static void closeQuietly(@Nullable Connection connection) {
+    try {
+      if (connection != null) {
+        connection.close();
+      }
+    } catch (SQLException _) {
+      // The connection is broken, and the driver has released its socket.
+    }
+  }
+}

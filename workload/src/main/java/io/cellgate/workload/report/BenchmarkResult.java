@@ -1,0 +1,80 @@
+package io.cellgate.workload.report;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import io.cellgate.workload.check.Violation;
+import io.cellgate.workload.marketplace.OrderEvent;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Everything that one or more client machines recorded in a run.
+ *
+ * @param stalenessMicros one encoded histogram per client machine
+ * @param reconciledCounts the acknowledged writes that were compared with the final state
+ */
+public record BenchmarkResult(
+    int durationSeconds,
+    int clientCount,
+    List<Integer> clientIndexes,
+    double clientCpuSeconds,
+    List<Interval> intervals,
+    List<byte[]> stalenessMicros,
+    Map<String, ErrorCount> errors,
+    Map<Violation, Long> violationCounts,
+    List<String> violationExamples,
+    Map<OrderEvent, Long> reconciledCounts,
+    List<ServerSample> serverSamples,
+    List<Event> events) {
+
+  @JsonIgnore
+  public long getWrongAnswerCount() {
+    return violationCounts.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  /** Summarizes the requests whose second, class and site pass {@code filter}. */
+  public RequestSummary summarizeRequests(Predicate<Interval.Key> filter) {
+    return RequestSummary.summarize(
+        intervals.stream().filter(interval -> filter.test(interval.key())).toList());
+  }
+
+  /** Combines this with the result of other client machines in the same run. */
+  public BenchmarkResult merge(BenchmarkResult other) {
+    if (durationSeconds != other.durationSeconds || clientCount != other.clientCount) {
+      throw new IllegalArgumentException(
+          "the results are from different runs: %s s with %s clients, and %s s with %s clients"
+              .formatted(durationSeconds, clientCount, other.durationSeconds, other.clientCount));
+    }
+    if (!Collections.disjoint(clientIndexes, other.clientIndexes)) {
+      throw new IllegalArgumentException("two results are from client " + other.clientIndexes);
+    }
+    return new BenchmarkResult(
+        durationSeconds,
+        clientCount,
+        concatenate(clientIndexes, other.clientIndexes),
+        clientCpuSeconds + other.clientCpuSeconds,
+        concatenate(intervals, other.intervals),
+        concatenate(stalenessMicros, other.stalenessMicros),
+        mergeMaps(errors, other.errors, ErrorCount::add),
+        mergeMaps(violationCounts, other.violationCounts, Long::sum),
+        concatenate(violationExamples, other.violationExamples),
+        mergeMaps(reconciledCounts, other.reconciledCounts, Long::sum),
+        serverSamples.isEmpty() ? other.serverSamples : serverSamples,
+        concatenate(events, other.events));
+  }
+
+  private static <T> List<T> concatenate(List<T> first, List<T> second) {
+    return Stream.concat(first.stream(), second.stream()).toList();
+  }
+
+  private static <K extends Comparable<K>, V> Map<K, V> mergeMaps(
+      Map<K, V> first, Map<K, V> second, BiFunction<V, V, V> combine) {
+    Map<K, V> merged = new TreeMap<>(first);
+    second.forEach((key, value) -> merged.merge(key, value, combine));
+    return merged;
+  }
+}

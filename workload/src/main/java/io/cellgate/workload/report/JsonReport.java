@@ -1,0 +1,62 @@
+package io.cellgate.workload.report;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** The JSON form of a result: a summary, a per-second timeline, and the raw data for merging. */
+public final class JsonReport {
+  private static final int FORMAT_VERSION = 1;
+  private static final ObjectMapper MAPPER =
+      JsonMapper.builder()
+          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
+          .build();
+
+  record Document(
+      int formatVersion, Summary summary, List<TimelineRow> timeline, BenchmarkResult result) {}
+
+  record TimelineRow(int second, RequestClass requestClass, String site, RequestSummary requests) {}
+
+  private JsonReport() {}
+
+  public static String format(BenchmarkResult result) throws JsonProcessingException {
+    return MAPPER.writeValueAsString(
+        new Document(FORMAT_VERSION, Summary.compute(result), createTimeline(result), result));
+  }
+
+  public static BenchmarkResult parse(String json) throws JsonProcessingException {
+    JsonNode document = MAPPER.readTree(json);
+    if (document.path("format_version").asInt() != FORMAT_VERSION) {
+      throw new IllegalArgumentException("format_version must be " + FORMAT_VERSION);
+    }
+    return MAPPER.treeToValue(document.required("result"), BenchmarkResult.class);
+  }
+
+  private static List<TimelineRow> createTimeline(BenchmarkResult result) {
+    Comparator<Interval.Key> order =
+        Comparator.comparingInt(Interval.Key::second)
+            .thenComparing(Interval.Key::requestClass)
+            .thenComparing(Interval.Key::site);
+    List<TimelineRow> timeline = new ArrayList<>();
+    result.intervals().stream()
+        .collect(
+            Collectors.groupingBy(Interval::key, () -> new TreeMap<>(order), Collectors.toList()))
+        .forEach((key, intervals) ->
+            timeline.add(
+                new TimelineRow(
+                    key.second(),
+                    key.requestClass(),
+                    key.site(),
+                    RequestSummary.summarize(intervals))));
+    return timeline;
+  }
+}

@@ -1,0 +1,26 @@
+package io.cellgate.workload.report;
+
+/** The kinds of request that are scheduled and reported separately. */
+public enum RequestClass {
+  POINT_READ("point read", true),
+  READ_TRANSACTION("read-only transaction", true),
+  TOKEN_READ("token read", true),
+  SINGLE_SHARD_WRITE("single-shard write", false),
+  CROSS_SHARD_WRITE("cross-shard write", false);
+
+  private final String label;
+  private final boolean read;
+
+  RequestClass(String label, boolean read) {
+    this.label = label;
+    this.read = read;
+  }
+
+  public String getLabel() {
+    return label;
+  }
+
+  public boolean isRead() {
+    return read;
+  }
+}

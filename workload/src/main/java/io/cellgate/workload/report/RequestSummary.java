@@ -1,0 +1,22 @@
+package io.cellgate.workload.report;
+
+import java.util.List;
+import org.HdrHistogram.Histogram;
+
+/** Totals of some intervals. Refused and failed requests count as infinite latency. */
+public record RequestSummary(
+    long successCount, long refusedCount, long failedCount, long selectCount, Percentiles latency) {
+
+  static RequestSummary summarize(List<Interval> intervals) {
+    Histogram latencyMicros =
+        Histograms.decodeSum(intervals.stream().map(Interval::latencyMicros).toList());
+    long refusedCount = intervals.stream().mapToLong(Interval::refusedCount).sum();
+    long failedCount = intervals.stream().mapToLong(Interval::failedCount).sum();
+    return new RequestSummary(
+        latencyMicros.getTotalCount(),
+        refusedCount,
+        failedCount,
+        intervals.stream().mapToLong(Interval::selectCount).sum(),
+        Percentiles.compute(latencyMicros, refusedCount + failedCount));
+  }
+}

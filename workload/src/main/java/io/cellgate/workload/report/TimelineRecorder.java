@@ -1,0 +1,87 @@
+package io.cellgate.workload.report;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cellgate.workload.client.SqlErrors;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.HdrHistogram.Histogram;
+
+/** Collects the outcome of every request into {@link Interval}s. Thread-safe. */
+public final class TimelineRecorder {
+  private static final class OpenInterval {
+    final Histogram latencyMicros = Histograms.createHistogram();
+    long selectCount;
+    long refusedCount;
+    long failedCount;
+  }
+
+  private final Map<Interval.Key, OpenInterval> openIntervals = new ConcurrentHashMap<>();
+  private final List<Interval> closedIntervals = new ArrayList<>();
+  private final Map<String, ErrorCount> errors = new ConcurrentHashMap<>();
+
+  public void recordSuccess(Interval.Key key, int selectCount, long latencyNanos) {
+    updateInterval(
+        key,
+        interval -> {
+          interval.selectCount += selectCount;
+          interval.latencyMicros.recordValue(latencyNanos / 1000);
+        });
+  }
+
+  public void recordError(Interval.Key key, SQLException error) {
+    if (SqlErrors.isRefusal(error)) {
+      updateInterval(key, interval -> interval.refusedCount++);
+    } else {
+      updateInterval(key, interval -> interval.failedCount++);
+    }
+    if (key.second() >= 0) {
+      errors.merge(
+          error.getErrorCode() + " (" + error.getSQLState() + ")",
+          new ErrorCount(1, String.valueOf(error.getMessage())),
+          ErrorCount::add);
+    }
+  }
+
+  /** Compresses the intervals before {@code endSecond}, to about 500 bytes each. */
+  public synchronized void closeIntervals(int endSecond) {
+    for (Interval.Key key : List.copyOf(openIntervals.keySet())) {
+      if (key.second() < endSecond) {
+        OpenInterval interval = requireNonNull(openIntervals.remove(key));
+        closedIntervals.add(
+            new Interval(
+                key,
+                interval.selectCount,
+                interval.refusedCount,
+                interval.failedCount,
+                Histograms.encode(interval.latencyMicros)));
+      }
+    }
+  }
+
+  /** Returns the intervals after the warmup, whose seconds are negative. */
+  public synchronized List<Interval> getIntervals() {
+    closeIntervals(Integer.MAX_VALUE);
+    return closedIntervals.stream().filter(interval -> interval.key().second() >= 0).toList();
+  }
+
+  /** Returns the errors by code and SQLSTATE. */
+  public Map<String, ErrorCount> getErrors() {
+    return new TreeMap<>(errors);
+  }
+
+  private void updateInterval(Interval.Key key, Consumer<OpenInterval> update) {
+    openIntervals.compute(
+        key,
+        (_, existing) -> {
+          OpenInterval interval = existing == null ? new OpenInterval() : existing;
+          update.accept(interval);
+          return interval;
+        });
+  }
+}
