@@ -1,0 +1,141 @@
+package io.cellgate.sql.parser;
+
+import io.cellgate.sql.SqlError;
+import io.cellgate.sql.ast.AccessLevel;
+import io.cellgate.sql.ast.DdlStatement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Parses the statements that manage accounts. */
+final class AccountParser {
+  private static final Set<String> READ_PRIVILEGES = Set.of("SELECT");
+  private static final Set<String> WRITE_PRIVILEGES = Set.of("INSERT", "UPDATE", "DELETE");
+  private static final Set<String> READ_WRITE_PRIVILEGES =
+      Set.of("SELECT", "INSERT", "UPDATE", "DELETE");
+  private static final Set<String> ALL_PRIVILEGES = Set.of("ALL");
+
+  private final Tokens tokens;
+
+  AccountParser(Tokens tokens) {
+    this.tokens = tokens;
+  }
+
+  DdlStatement parseStatement() {
+    if (tokens.accept("CREATE", "USER")) {
+      boolean ifNotExists = tokens.accept("IF", "NOT", "EXISTS");
+      return new DdlStatement.CreateUser(parseUser(), ifNotExists, parsePassword());
+    } else if (tokens.accept("ALTER", "USER")) {
+      boolean ifExists = tokens.accept("IF", "EXISTS");
+      return new DdlStatement.AlterUser(parseUserOrSelf(), ifExists, parsePassword());
+    } else if (tokens.accept("SET", "PASSWORD")) {
+      String user = tokens.accept("FOR") ? parseUserOrSelf() : null;
+      tokens.expect("=");
+      return new DdlStatement.AlterUser(
+          user, false, tokens.readConstant(TokenType.STRING).getBytes());
+    } else if (tokens.accept("DROP", "USER")) {
+      boolean ifExists = tokens.accept("IF", "EXISTS");
+      return new DdlStatement.DropUsers(tokens.readList(this::parseUser), ifExists);
+    } else if (tokens.accept("GRANT")) {
+      return parseGrant();
+    } else if (tokens.accept("REVOKE")) {
+      return parseRevoke();
+    } else if (tokens.accept("FLUSH", "PRIVILEGES")) {
+      return new DdlStatement.FlushPrivileges();
+    }
+    throw tokens.createUnsupportedError(tokens.advance() + " ");
+  }
+
+  /** Returns null for the connection's own account. */
+  @Nullable String parseUserOrSelf() {
+    return tokens.accept("CURRENT_USER", "(", ")")
+            || tokens.accept("CURRENT_USER")
+            || tokens.accept("USER", "(", ")")
+        ? null
+        : parseUser();
+  }
+
+  private String parseUser() {
+    String user = tokens.readName();
+    if (tokens.accept("@") && !tokens.readName().equals("%")) {
+      throw SqlError.unsupported(
+          "an account that is restricted to a host; use 'user'@'%' or 'user'");
+    }
+    return user;
+  }
+
+  private byte[] parsePassword() {
+    if (!tokens.accept("IDENTIFIED")) {
+      throw SqlError.unsupported("CREATE USER or ALTER USER without IDENTIFIED BY 'password'");
+    }
+    if (tokens.accept("WITH")
+        && !Set.of("mysql_native_password", "caching_sha2_password")
+            .contains(tokens.readLowerCaseName())) {
+      throw SqlError.unsupported(
+          "authentication plugins other than mysql_native_password and caching_sha2_password");
+    }
+    // A syntax error would quote the password, so every other form is reported as unsupported.
+    if (!tokens.accept("BY")
+        || tokens.getType() != TokenType.STRING
+        || !tokens.getType(1).isTerminator()) {
+      throw SqlError.unsupported("account options other than one IDENTIFIED BY 'password'");
+    }
+    return tokens.readConstant(TokenType.STRING).getBytes();
+  }
+
+  private DdlStatement parseGrant() {
+    Set<String> privileges = parsePrivileges();
+    tokens.expect("TO");
+    String user = parseUser();
+    if (privileges.equals(ALL_PRIVILEGES)) {
+      tokens.accept("WITH", "GRANT", "OPTION");
+      return new DdlStatement.Grant(user, AccessLevel.ADMIN);
+    } else if (privileges.equals(READ_WRITE_PRIVILEGES)) {
+      return new DdlStatement.Grant(user, AccessLevel.READ_WRITE);
+    } else if (privileges.equals(READ_PRIVILEGES)) {
+      return new DdlStatement.Grant(user, AccessLevel.READ_ONLY);
+    } else if (privileges.equals(Set.of("USAGE"))) {
+      return new DdlStatement.Grant(user, AccessLevel.NONE);
+    }
+    throw SqlError.unsupported(
+        "this privilege list; grant SELECT, or SELECT, INSERT, UPDATE, DELETE, or ALL");
+  }
+
+  private DdlStatement parseRevoke() {
+    boolean all =
+        tokens.accept("ALL", "PRIVILEGES", ",", "GRANT", "OPTION")
+            || tokens.accept("ALL", ",", "GRANT", "OPTION");
+    Set<String> privileges = all ? ALL_PRIVILEGES : parsePrivileges();
+    tokens.expect("FROM");
+    String user = parseUser();
+    if (privileges.equals(WRITE_PRIVILEGES)) {
+      return new DdlStatement.Revoke(user, AccessLevel.READ_ONLY);
+    } else if (Set.of(ALL_PRIVILEGES, READ_WRITE_PRIVILEGES, READ_PRIVILEGES)
+        .contains(privileges)) {
+      return new DdlStatement.Revoke(user, AccessLevel.NONE);
+    }
+    throw SqlError.unsupported("this privilege list; revoke INSERT, UPDATE, DELETE, or ALL");
+  }
+
+  /** Parses a privilege list and its scope. A wider grant than the one asked for is never made. */
+  private Set<String> parsePrivileges() {
+    Set<String> privileges = Set.copyOf(tokens.readList(this::parsePrivilege));
+    if (!tokens.accept("ON", "*", ".", "*")) {
+      throw SqlError.unsupported("privileges on less than the whole cluster; use ON *.*");
+    }
+    return privileges;
+  }
+
+  private String parsePrivilege() {
+    if (tokens.accept("ALL")) {
+      tokens.accept("PRIVILEGES");
+      return "ALL";
+    }
+    List<String> words = new ArrayList<>();
+    while (tokens.getType() == TokenType.WORD && !tokens.isAt("ON")) {
+      words.add(tokens.advance());
+    }
+    return String.join(" ", words);
+  }
+}

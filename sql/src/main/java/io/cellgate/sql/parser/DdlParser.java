@@ -1,0 +1,252 @@
+package io.cellgate.sql.parser;
+
+import io.cellgate.sql.SqlError;
+import io.cellgate.sql.ast.DdlStatement;
+import io.cellgate.sql.ast.DdlStatement.Alteration;
+import io.cellgate.sql.ast.DdlStatement.ColumnSpec;
+import io.cellgate.sql.ast.DdlStatement.KeyKind;
+import io.cellgate.sql.ast.DdlStatement.KeySpec;
+import io.cellgate.sql.ast.TableName;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Parses the statements that define databases, tables and indexes. */
+final class DdlParser {
+  private final Tokens tokens;
+  private final TableElementParser elements;
+
+  DdlParser(Tokens tokens, ExpressionParser expressions) {
+    this.tokens = tokens;
+    this.elements = new TableElementParser(tokens, expressions);
+  }
+
+  DdlStatement parseStatement() {
+    return switch (tokens.advance()) {
+      case "CREATE" -> parseCreate();
+      case "ALTER" -> parseAlter();
+      case "DROP" -> parseDrop();
+      case "TRUNCATE" -> {
+        tokens.accept("TABLE");
+        yield new DdlStatement.TruncateTable(tokens.readTableName());
+      }
+      default -> {
+        tokens.expectAny("TABLE", "TABLES");
+        yield new DdlStatement.RenameTables(tokens.readList(this::parseRename));
+      }
+    };
+  }
+
+  private DdlStatement.Rename parseRename() {
+    TableName source = tokens.readTableName();
+    tokens.expect("TO");
+    return new DdlStatement.Rename(source, tokens.readTableName());
+  }
+
+  private DdlStatement parseCreate() {
+    tokens.refuse("OR", "CREATE OR REPLACE");
+    if (tokens.acceptAny("DATABASE", "SCHEMA")) {
+      boolean ifNotExists = acceptIfNotExists();
+      return new DdlStatement.CreateDatabase(
+          tokens.readIdentifier(), ifNotExists, elements.parseOptions());
+    }
+    if (tokens.accept("TABLE")) {
+      return parseCreateTable();
+    }
+    KeyKind kind = tokens.accept("UNIQUE") ? KeyKind.UNIQUE : KeyKind.NON_UNIQUE;
+    if (!tokens.accept("INDEX")) {
+      throw tokens.createError("DATABASE, TABLE, INDEX or USER");
+    }
+    boolean ifNotExists = acceptIfNotExists();
+    String name = tokens.readIdentifier();
+    elements.skipIndexOptions();
+    tokens.expect("ON");
+    TableName table = tokens.readTableName();
+    KeySpec key = new KeySpec(kind, name, elements.parseKeyColumns());
+    skipExecutionOptions();
+    return new DdlStatement.AlterTable(
+        table, false, List.of(new DdlStatement.AddKey(key, ifNotExists)));
+  }
+
+  private DdlStatement parseCreateTable() {
+    boolean ifNotExists = acceptIfNotExists();
+    TableName table = tokens.readTableName();
+    if (tokens.accept("LIKE")) {
+      return new DdlStatement.CreateTableLike(table, ifNotExists, tokens.readTableName());
+    }
+    refuseSelect();
+    List<ColumnSpec> columns = new ArrayList<>();
+    List<KeySpec> keys = new ArrayList<>();
+    tokens.expect("(");
+    do {
+      if (elements.isAtKey()) {
+        keys.add(elements.parseKey());
+      } else {
+        columns.add(elements.parseColumn(keys::add));
+      }
+    } while (tokens.accept(","));
+    tokens.expect(")");
+    DdlStatement.Options options = elements.parseOptions();
+    String shardColumn = tokens.accept("PARTITION", "BY") ? parseShardColumn() : null;
+    refuseSelect();
+    return new DdlStatement.CreateTable(
+        table, ifNotExists, List.copyOf(columns), List.copyOf(keys), options, shardColumn);
+  }
+
+  private void refuseSelect() {
+    if (tokens.isAt("AS") || tokens.isAt("SELECT") || tokens.isAt("(", "SELECT")) {
+      throw SqlError.unsupported("CREATE TABLE ... SELECT");
+    }
+  }
+
+  /** Returns null for {@code KEY ()}. The partition count is ignored: the topology fixes it. */
+  private @Nullable String parseShardColumn() {
+    tokens.accept("LINEAR");
+    if (!tokens.acceptAny("KEY", "HASH")) {
+      throw tokens.createUnsupportedError("PARTITION BY ");
+    }
+    tokens.expect("(");
+    String column = tokens.isAt(")") ? null : tokens.readIdentifier();
+    if (!tokens.accept(")")) {
+      throw SqlError.unsupported("a shard key other than one column");
+    }
+    if (tokens.accept("PARTITIONS")) {
+      tokens.readConstant(TokenType.INTEGER);
+    }
+    tokens.refuse("(", "partition definitions");
+    return column;
+  }
+
+  private DdlStatement parseDrop() {
+    if (tokens.acceptAny("DATABASE", "SCHEMA")) {
+      boolean ifExists = acceptIfExists();
+      return new DdlStatement.DropDatabase(tokens.readIdentifier(), ifExists);
+    }
+    if (tokens.accept("INDEX")) {
+      Alteration dropKey = parseDropKey();
+      tokens.expect("ON");
+      TableName table = tokens.readTableName();
+      skipExecutionOptions();
+      return new DdlStatement.AlterTable(table, false, List.of(dropKey));
+    }
+    tokens.expectAny("TABLE", "TABLES");
+    boolean ifExists = acceptIfExists();
+    List<TableName> tables = tokens.readList(tokens::readTableName);
+    tokens.acceptAny("RESTRICT", "CASCADE");
+    return new DdlStatement.DropTables(tables, ifExists);
+  }
+
+  private Alteration parseDropKey() {
+    boolean ifExists = acceptIfExists();
+    return new DdlStatement.DropKey(tokens.readIdentifier(), ifExists);
+  }
+
+  private DdlStatement parseAlter() {
+    if (tokens.acceptAny("DATABASE", "SCHEMA")) {
+      String name =
+          tokens.isAtIdentifier() && !tokens.isAt("CHARSET") ? tokens.readIdentifier() : null;
+      return new DdlStatement.AlterDatabase(name, elements.parseOptions());
+    }
+    tokens.expect("TABLE");
+    boolean ifExists = acceptIfExists();
+    TableName table = tokens.readTableName();
+    List<Alteration> alterations = new ArrayList<>();
+    do {
+      parseAlteration(alterations);
+    } while (tokens.accept(","));
+    return new DdlStatement.AlterTable(table, ifExists, List.copyOf(alterations));
+  }
+
+  private void parseAlteration(List<Alteration> alterations) {
+    List<KeySpec> columnKeys = new ArrayList<>();
+    if (tokens.accept("ADD")) {
+      tokens.refuse("PARTITION", "ADD PARTITION");
+      if (elements.isAtKey()) {
+        alterations.add(new DdlStatement.AddKey(elements.parseKey(), false));
+      } else {
+        alterations.addAll(parseAddColumns(columnKeys::add));
+      }
+    } else if (tokens.accept("DROP")) {
+      if (!tokens.acceptAny("INDEX", "KEY", "CONSTRAINT")) {
+        throw SqlError.unsupported("ALTER TABLE ... DROP of anything but a secondary index");
+      }
+      alterations.add(parseDropKey());
+    } else if (tokens.isAt("MODIFY") || tokens.isAt("CHANGE")) {
+      boolean renamed = tokens.advance().equals("CHANGE");
+      tokens.accept("COLUMN");
+      String oldName = renamed ? tokens.readIdentifier() : null;
+      ColumnSpec column = elements.parseColumn(columnKeys::add);
+      tokens.refuse("FIRST", "reordering columns");
+      tokens.refuse("AFTER", "reordering columns");
+      alterations.add(
+          new DdlStatement.ChangeColumn(oldName == null ? column.name() : oldName, column));
+    } else if (tokens.accept("ALTER")) {
+      alterations.add(parseSetDefault());
+    } else if (tokens.accept("RENAME")) {
+      alterations.add(parseRenameAlteration());
+    } else if (tokens.isAt("ALGORITHM") || tokens.isAt("LOCK")) {
+      skipExecutionOptions();
+    } else if (tokens.acceptAny("DISABLE", "ENABLE")) {
+      tokens.expect("KEYS");
+    } else {
+      int firstIndex = tokens.getIndex();
+      alterations.add(new DdlStatement.SetOptions(elements.parseOptions()));
+      if (tokens.getIndex() == firstIndex) {
+        throw tokens.createUnsupportedError("ALTER TABLE ... ");
+      }
+    }
+    columnKeys.forEach(key -> alterations.add(new DdlStatement.AddKey(key, false)));
+  }
+
+  private List<DdlStatement.AddColumn> parseAddColumns(Consumer<KeySpec> addKey) {
+    tokens.accept("COLUMN");
+    boolean ifNotExists = acceptIfNotExists();
+    if (tokens.isAt("(")) {
+      return tokens.readParenthesizedList(
+          () -> new DdlStatement.AddColumn(elements.parseColumn(addKey), ifNotExists, null));
+    }
+    ColumnSpec column = elements.parseColumn(addKey);
+    tokens.refuse("FIRST", "adding a column before existing columns");
+    return List.of(
+        new DdlStatement.AddColumn(
+            column, ifNotExists, tokens.accept("AFTER") ? tokens.readIdentifier() : null));
+  }
+
+  private Alteration parseSetDefault() {
+    tokens.refuse("INDEX", "ALTER INDEX");
+    tokens.accept("COLUMN");
+    String column = tokens.readIdentifier();
+    boolean set = tokens.expectAny("SET", "DROP").equals("SET");
+    tokens.expect("DEFAULT");
+    return new DdlStatement.SetColumnDefault(column, set ? elements.parseDefaultValue() : null);
+  }
+
+  private Alteration parseRenameAlteration() {
+    tokens.refuse("INDEX", "RENAME INDEX");
+    tokens.refuse("KEY", "RENAME INDEX");
+    if (tokens.accept("COLUMN")) {
+      String name = tokens.readIdentifier();
+      tokens.expect("TO");
+      return new DdlStatement.RenameColumn(name, tokens.readIdentifier());
+    }
+    tokens.acceptAny("TO", "AS");
+    return new DdlStatement.RenameTo(tokens.readTableName());
+  }
+
+  /** Skips ALGORITHM and LOCK: every supported change is online. */
+  private void skipExecutionOptions() {
+    while (tokens.acceptAny("ALGORITHM", "LOCK")) {
+      tokens.accept("=");
+      tokens.expectAny("DEFAULT", "INSTANT", "INPLACE", "COPY", "NONE", "SHARED", "EXCLUSIVE");
+    }
+  }
+
+  private boolean acceptIfExists() {
+    return tokens.accept("IF", "EXISTS");
+  }
+
+  private boolean acceptIfNotExists() {
+    return tokens.accept("IF", "NOT", "EXISTS");
+  }
+}

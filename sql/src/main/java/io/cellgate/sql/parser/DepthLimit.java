@@ -1,0 +1,33 @@
+package io.cellgate.sql.parser;
+
+import io.cellgate.sql.SqlError;
+import java.util.function.Supplier;
+
+/** Bounds the height of a syntax tree, so that no recursion over it can overflow a stack. */
+final class DepthLimit {
+  static final int MAX_DEPTH = 128;
+
+  private int depth;
+
+  /** An upper bound on the depth of any node in the subtree that is being parsed. */
+  private int deepest;
+
+  /** Parses a child of the current node. */
+  <T> T descend(Supplier<T> parseChild) {
+    int outerDeepest = deepest;
+    deepest = depth++;
+    addParent();
+    T child = parseChild.get();
+    depth--;
+    deepest = Math.max(deepest, outerDeepest);
+    return child;
+  }
+
+  /** Records that the subtree parsed so far became the operand of a left-associative operator. */
+  void addParent() {
+    if (++deepest > MAX_DEPTH) {
+      throw SqlError.EXPRESSION_TOO_DEEP.toException(
+          "The statement is nested more than " + MAX_DEPTH + " levels deep");
+    }
+  }
+}

@@ -1,0 +1,119 @@
+package io.cellgate.sql.parser;
+
+/**
+ * Decides, token by token, which literals of a statement become parameters. A literal stays in the
+ * shape where its value names a result column, selects one, or fixes a type: in the select list,
+ * GROUP BY, HAVING and ORDER BY, and after the words listed here.
+ */
+final class LiteralSelector {
+  private static final String[] DATA_STATEMENTS = {"INSERT", "UPDATE", "DELETE", "REPLACE"};
+  private static final String[] TRANSACTION_STATEMENTS = {"BEGIN", "START", "COMMIT", "ROLLBACK"};
+  private static final String[] CONSTANT_STRING_PREFIXES = {
+    "DATE", "TIME", "TIMESTAMP", "ESCAPE", "COLLATE", "USING"
+  };
+  private static final String[] CONSTANT_ARGUMENT_PREFIXES = {
+    "BINARY",
+    "CHAR",
+    "NCHAR",
+    "DEC",
+    "DECIMAL",
+    "FLOAT",
+    "DATETIME",
+    "TIME",
+    "ROUND",
+    "TRUNCATE",
+    "NOW",
+    "SYSDATE",
+    "CURTIME",
+    "CURRENT_TIME",
+    "CURRENT_TIMESTAMP",
+    "LOCALTIME",
+    "LOCALTIMESTAMP",
+    "UTC_TIME",
+    "UTC_TIMESTAMP"
+  };
+  private static final int NO_DEPTH = Integer.MAX_VALUE;
+
+  private final byte[] text;
+  private boolean started;
+  private boolean cacheable;
+  private boolean extracting;
+  private int depth;
+
+  /** The depth of the outermost open parenthesis whose literals stay. */
+  private int constantDepth = NO_DEPTH;
+
+  private int wordStart;
+
+  /** Equals {@code wordStart} unless the previous token is a word. */
+  private int wordEnd;
+
+  LiteralSelector(byte[] text) {
+    this.text = text;
+  }
+
+  /** Returns whether the statement is of a kind that is cached by shape. */
+  boolean isCacheable() {
+    return cacheable;
+  }
+
+  /** Takes the next token and returns whether it is a literal that becomes a parameter. */
+  boolean acceptToken(TokenType type, int start, int end) {
+    if (type == TokenType.WORD) {
+      wordStart = start;
+      wordEnd = end;
+      acceptWord();
+      return false;
+    }
+    boolean extracted = false;
+    if (type == TokenType.SYMBOL) {
+      acceptSymbol(text[start]);
+    } else if (extracting && depth < constantDepth && type.isLiteral()) {
+      extracted = type != TokenType.STRING || !isAnyWord(CONSTANT_STRING_PREFIXES);
+    }
+    started = true;
+    wordEnd = wordStart;
+    return extracted;
+  }
+
+  private void acceptWord() {
+    if (!started) {
+      started = true;
+      extracting = isAnyWord(DATA_STATEMENTS);
+      cacheable = extracting || isWord("SELECT") || isAnyWord(TRANSACTION_STATEMENTS);
+    } else if (isWord("FROM") || isWord("LIMIT")) {
+      extracting |= depth == 0;
+    } else if (isWord("GROUP") || isWord("ORDER") || isWord("HAVING") || isWord("SELECT")) {
+      extracting = false;
+    }
+  }
+
+  private void acceptSymbol(byte symbol) {
+    if (symbol == '(') {
+      depth++;
+      if (extracting && depth < constantDepth && isAnyWord(CONSTANT_ARGUMENT_PREFIXES)) {
+        constantDepth = depth;
+      }
+    } else if (symbol == ')' && depth-- == constantDepth) {
+      constantDepth = NO_DEPTH;
+    } else if (symbol == '?') {
+      // Its index would collide with those of extracted literals.
+      cacheable = false;
+    }
+  }
+
+  private boolean isWord(String word) {
+    return Lexer.matches(text, wordStart, wordEnd, word);
+  }
+
+  private boolean isAnyWord(String[] words) {
+    if (wordEnd != wordStart) {
+      for (String word : words) {
+        if (isWord(word)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+}

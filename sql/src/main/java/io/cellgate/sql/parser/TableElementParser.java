@@ -1,0 +1,214 @@
+package io.cellgate.sql.parser;
+
+import io.cellgate.sql.SqlError;
+import io.cellgate.sql.ast.DdlStatement;
+import io.cellgate.sql.ast.DdlStatement.ColumnSpec;
+import io.cellgate.sql.ast.DdlStatement.KeyKind;
+import io.cellgate.sql.ast.DdlStatement.KeySpec;
+import io.cellgate.sql.ast.Expression;
+import io.cellgate.sql.ast.TypeName;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Parses column definitions, keys and table options. */
+final class TableElementParser {
+  private static final Set<String> KEY_PREFIXES =
+      Keywords.split("CONSTRAINT PRIMARY UNIQUE KEY INDEX FOREIGN CHECK FULLTEXT SPATIAL");
+
+  /** Options that tune MySQL's storage and change no result. */
+  private static final Set<String> IGNORED_OPTIONS =
+      Keywords.split(
+          """
+          ENGINE ROW_FORMAT KEY_BLOCK_SIZE AVG_ROW_LENGTH MAX_ROWS MIN_ROWS PACK_KEYS CHECKSUM
+          DELAY_KEY_WRITE COMPRESSION STATS_PERSISTENT STATS_AUTO_RECALC STATS_SAMPLE_PAGES
+          """);
+
+  private final Tokens tokens;
+  private final ExpressionParser expressions;
+
+  TableElementParser(Tokens tokens, ExpressionParser expressions) {
+    this.tokens = tokens;
+    this.expressions = expressions;
+  }
+
+  /** Parses a column definition, and passes the keys that it declares to {@code addKey}. */
+  ColumnSpec parseColumn(Consumer<KeySpec> addKey) {
+    String name = tokens.readIdentifier();
+    tokens.refuse("SERIAL", "SERIAL; use BIGINT UNSIGNED NOT NULL AUTO_INCREMENT");
+    TypeName type = new TypeParser(tokens).parseColumnType();
+    String collation = type.collation();
+    Boolean nullable = null;
+    Expression defaultValue = null;
+    boolean updatedToCurrentTimestamp = false;
+    boolean autoIncrement = false;
+    String comment = "";
+    while (true) {
+      if (tokens.accept("NOT", "NULL")) {
+        nullable = false;
+      } else if (tokens.accept("NULL")) {
+        nullable = true;
+      } else if (tokens.accept("DEFAULT")) {
+        defaultValue = parseDefaultValue();
+      } else if (tokens.accept("ON", "UPDATE")) {
+        if (!isCurrentTimestamp(expressions.parseUnary())) {
+          throw tokens.createSyntaxError("expected CURRENT_TIMESTAMP after ON UPDATE");
+        }
+        updatedToCurrentTimestamp = true;
+      } else if (tokens.accept("AUTO_INCREMENT")) {
+        autoIncrement = true;
+      } else if (tokens.accept("PRIMARY", "KEY") || tokens.accept("KEY")) {
+        addKey.accept(new KeySpec(KeyKind.PRIMARY, null, List.of(name)));
+      } else if (tokens.accept("UNIQUE", "KEY") || tokens.accept("UNIQUE")) {
+        addKey.accept(new KeySpec(KeyKind.UNIQUE, null, List.of(name)));
+      } else if (tokens.accept("COMMENT")) {
+        comment = tokens.readString();
+      } else if (tokens.accept("COLLATE")) {
+        collation = tokens.readLowerCaseName();
+      } else if (!tokens.accept("VISIBLE")) {
+        break;
+      }
+    }
+    tokens.refuse("AS", "generated columns");
+    refuseConstraints();
+    TypeName collatedType =
+        new TypeName(
+            type.name(),
+            type.arguments(),
+            type.members(),
+            type.unsigned(),
+            type.characterSet(),
+            collation);
+    return new ColumnSpec(
+        name,
+        collatedType,
+        nullable,
+        defaultValue,
+        updatedToCurrentTimestamp,
+        autoIncrement,
+        comment);
+  }
+
+  /** Every synonym of CURRENT_TIMESTAMP is returned under that name. */
+  Expression parseDefaultValue() {
+    // A COLLATE after a literal is an attribute of the column, not an operator.
+    Expression value =
+        tokens.isAt("-") || tokens.isAt("+")
+            ? expressions.parseUnary()
+            : expressions.getOperandParser().parseOperand();
+    return value instanceof Expression.Call call && isCurrentTimestamp(call)
+        ? new Expression.Call("CURRENT_TIMESTAMP", call.arguments())
+        : value;
+  }
+
+  boolean isAtKey() {
+    return KEY_PREFIXES.contains(tokens.getKeyword());
+  }
+
+  KeySpec parseKey() {
+    String name =
+        tokens.accept("CONSTRAINT") && tokens.isAtIdentifier() ? tokens.readIdentifier() : null;
+    refuseConstraints();
+    KeyKind kind =
+        tokens.accept("PRIMARY")
+            ? KeyKind.PRIMARY
+            : tokens.accept("UNIQUE") ? KeyKind.UNIQUE : KeyKind.NON_UNIQUE;
+    if (!tokens.acceptAny("KEY", "INDEX") && kind != KeyKind.UNIQUE) {
+      throw tokens.createError("KEY");
+    }
+    if (tokens.isAtIdentifier()) {
+      name = tokens.readIdentifier();
+    }
+    skipIndexOptions();
+    return new KeySpec(kind, name, parseKeyColumns());
+  }
+
+  List<String> parseKeyColumns() {
+    List<String> columns = tokens.readParenthesizedList(this::parseKeyColumn);
+    skipIndexOptions();
+    return columns;
+  }
+
+  void skipIndexOptions() {
+    while (true) {
+      if (tokens.accept("USING")) {
+        tokens.expectAny("BTREE", "HASH");
+      } else if (tokens.accept("COMMENT")) {
+        tokens.readString();
+      } else if (!tokens.accept("VISIBLE")) {
+        return;
+      }
+    }
+  }
+
+  /** Parses zero or more database or table options. */
+  DdlStatement.Options parseOptions() {
+    String characterSet = null;
+    String collation = null;
+    Long autoIncrement = null;
+    String comment = null;
+    while (true) {
+      boolean hasDefault = tokens.accept("DEFAULT");
+      if (acceptOption("CHARACTER", "SET") || acceptOption("CHARSET")) {
+        characterSet = tokens.readLowerCaseName();
+      } else if (acceptOption("COLLATE")) {
+        collation = tokens.readLowerCaseName();
+      } else if (acceptOption("ENCRYPTION")) {
+        if (!tokens.readString().equalsIgnoreCase("N")) {
+          throw SqlError.unsupported("ENCRYPTION");
+        }
+      } else if (hasDefault) {
+        throw tokens.createError("CHARACTER SET or COLLATE");
+      } else if (acceptOption("AUTO_INCREMENT")) {
+        autoIncrement = tokens.readInteger(Long.MAX_VALUE);
+      } else if (acceptOption("COMMENT")) {
+        comment = tokens.readString();
+      } else if (IGNORED_OPTIONS.contains(tokens.getKeyword())
+          && acceptOption(tokens.getKeyword())) {
+        if (tokens.acceptValue() == null) {
+          tokens.readName();
+        }
+      } else {
+        return new DdlStatement.Options(characterSet, collation, autoIncrement, comment);
+      }
+      if (tokens.isAt(",") && isOption(tokens.getKeyword(1))) {
+        tokens.advance();
+      }
+    }
+  }
+
+  private static boolean isOption(String keyword) {
+    return IGNORED_OPTIONS.contains(keyword)
+        || Set.of("DEFAULT", "CHARACTER", "CHARSET", "COLLATE", "AUTO_INCREMENT", "COMMENT")
+            .contains(keyword);
+  }
+
+  private boolean acceptOption(String... keywords) {
+    boolean found = tokens.accept(keywords);
+    if (found) {
+      tokens.accept("=");
+    }
+    return found;
+  }
+
+  /** A direction is accepted and ignored, as in MySQL 5.7: an index is scanned either way. */
+  private String parseKeyColumn() {
+    tokens.refuse("(", "an index on an expression");
+    String column = tokens.readIdentifier();
+    tokens.refuse("(", "an index on a column prefix");
+    tokens.acceptAny("ASC", "DESC");
+    return column;
+  }
+
+  private void refuseConstraints() {
+    tokens.refuse("FOREIGN", "foreign keys");
+    tokens.refuse("REFERENCES", "foreign keys");
+    tokens.refuse("CHECK", "CHECK constraints");
+    tokens.refuse("CONSTRAINT", "CHECK constraints");
+  }
+
+  private static boolean isCurrentTimestamp(Expression expression) {
+    return expression instanceof Expression.Call call
+        && Set.of("CURRENT_TIMESTAMP", "NOW", "LOCALTIME", "LOCALTIMESTAMP").contains(call.name());
+  }
+}
