@@ -49,6 +49,11 @@ public record KeyRange(byte[] start, byte[] end) {
     return map.subMap(start, true, isEmpty() ? start : end, false);
   }
 
+  /** Like {@link #selectFrom(NavigableMap)}, in the order of a scan. */
+  public <V> NavigableMap<byte[], V> selectFrom(NavigableMap<byte[], V> map, boolean descending) {
+    return descending ? selectFrom(map).descendingMap() : selectFrom(map);
+  }
+
   public void writeTo(ByteWriter writer) {
     writer.writeBytes(start).writeBytes(end);
   }

@@ -25,4 +25,13 @@ public interface ShardSession {
    * reports the real outcome. Idempotent.
    */
   void close();
+
+  /** Reports each page that is read at a cut from now on. */
+  default void setReadListener(ReadListener listener) {}
+
+  /** Learns which copy served a read, and at which position. */
+  @FunctionalInterface
+  interface ReadListener {
+    void onRead(int shard, String copyId, long position);
+  }
 }

@@ -1,0 +1,132 @@
+package io.cellgate.transport.protocol;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.position.PositionClock;
+import io.cellgate.core.runtime.EventLoop;
+import io.cellgate.transport.Connection;
+import io.cellgate.transport.Message;
+import io.cellgate.transport.Network;
+import io.cellgate.transport.Service;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Multiplexed requests to one node, over a connection that is opened on demand. */
+public final class NodeLink implements Connection.Handler {
+  /** The request id of a message that has no answer, in either direction. */
+  public static final long ONE_WAY = 0;
+
+  private static final long RECONNECT_DELAY_NANOS = MILLISECONDS.toNanos(100);
+
+  private final String nodeId;
+  private final EventLoop loop;
+  private final Network network;
+  private final PositionClock clock;
+  private final Consumer<Request> onNotification;
+  private Map<Long, Consumer<Reply>> callbacks = new LinkedHashMap<>();
+  private @Nullable Connection connection;
+  private long reconnectNanoTime;
+  private long lastRequestId;
+
+  public NodeLink(
+      String nodeId,
+      EventLoop loop,
+      Network network,
+      PositionClock clock,
+      Consumer<Request> onNotification) {
+    this.nodeId = nodeId;
+    this.loop = loop;
+    this.network = network;
+    this.clock = clock;
+    this.onNotification = onNotification;
+    this.reconnectNanoTime = loop.nanoTime();
+  }
+
+  public String getNodeId() {
+    return nodeId;
+  }
+
+  /** Sends {@code request}. The callback runs once and later, at the latest on disconnection. */
+  public void call(Request request, Consumer<Reply> callback) {
+    if (connect()) {
+      callbacks.put(++lastRequestId, callback);
+      write(lastRequestId, request);
+    } else {
+      loop.execute(() -> callback.accept(new Reply.Unavailable(false)));
+    }
+  }
+
+  /** Sends a request that has no answer. It can be lost. */
+  public void send(Request request) {
+    if (connect()) {
+      write(ONE_WAY, request);
+    }
+  }
+
+  /** Returns whether the connection failed moments ago, so that a call would fail at once. */
+  public boolean isBackingOff() {
+    return connection == null && loop.nanoTime() - reconnectNanoTime < 0;
+  }
+
+  public int getPendingCount() {
+    return callbacks.size();
+  }
+
+  public void close() {
+    if (connection != null) {
+      connection.close();
+    }
+  }
+
+  /** Sends {@code body} in the envelope that requests and replies share. */
+  public static void writeFrame(
+      Connection connection, long requestId, PositionClock clock, Message body) {
+    connection.send(
+        writer -> body.writeTo(writer.writeVarLong(requestId).writeLong(clock.getPosition())));
+  }
+
+  /** Reads the envelope, observes the sender's clock and returns the request id. */
+  public static long readEnvelope(ByteReader frame, PositionClock clock) {
+    long requestId = frame.readVarLong();
+    clock.observe(frame.readLong());
+    return requestId;
+  }
+
+  @Override
+  public void onMessage(ByteReader message) {
+    long requestId = readEnvelope(message, clock);
+    if (requestId == ONE_WAY) {
+      onNotification.accept(Request.readFrom(message));
+      return;
+    }
+    Consumer<Reply> callback = callbacks.remove(requestId);
+    if (callback != null) {
+      callback.accept(Reply.readFrom(message));
+    }
+  }
+
+  @Override
+  public void onClose() {
+    connection = null;
+    reconnectNanoTime = loop.nanoTime() + RECONNECT_DELAY_NANOS;
+    Collection<Consumer<Reply>> unanswered = callbacks.values();
+    callbacks = new LinkedHashMap<>();
+    unanswered.forEach(callback -> callback.accept(new Reply.Unavailable(true)));
+  }
+
+  private boolean connect() {
+    if (connection == null && !isBackingOff()) {
+      connection = network.connect(nodeId, Service.SHARD, this);
+    }
+    return connection != null;
+  }
+
+  private void write(long requestId, Request request) {
+    writeFrame(requireNonNull(connection), requestId, clock, request);
+  }
+}

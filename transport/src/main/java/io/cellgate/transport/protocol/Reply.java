@@ -1,0 +1,145 @@
+package io.cellgate.transport.protocol;
+
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.error.ErrorCode;
+import io.cellgate.core.shard.Page;
+import io.cellgate.transport.Message;
+
+/** The answer to a {@link Request}. On the wire it follows the request id and the node's clock. */
+public sealed interface Reply extends Message {
+  static Reply readFrom(ByteReader reader) {
+    int tag = reader.readByte();
+    return switch (tag) {
+      case Rows.TAG -> new Rows(Page.readFrom(reader));
+      case Reached.TAG -> new Reached(reader.readVarLong());
+      case TooOld.TAG -> new TooOld(reader.readLong());
+      case Failed.TAG -> new Failed(DatabaseException.readFrom(reader));
+      case Executed.TAG ->
+          new Executed(
+              readFrom(reader),
+              reader.readLong(),
+              reader.readBoolean(),
+              reader.readBoolean(),
+              reader.readBoolean());
+      case Outcome.TAG -> Outcome.readFields(reader);
+      case Unavailable.TAG -> new Unavailable(reader.readBoolean());
+      default -> throw new IllegalArgumentException("unknown reply tag " + tag);
+    };
+  }
+
+  /** A program's result. */
+  record Rows(Page page) implements Reply {
+    static final int TAG = 1;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      page.writeTo(writer.writeByte(TAG));
+    }
+  }
+
+  /** The copy has reached the pinned cut, whose last entry is {@code logIndex}. */
+  record Reached(long logIndex) implements Reply {
+    static final int TAG = 2;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TAG).writeVarLong(logIndex);
+    }
+  }
+
+  /** The cut or snapshot must move to {@code position} or above. */
+  record TooOld(long position) implements Reply {
+    static final int TAG = 3;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TAG).writeLong(position);
+    }
+  }
+
+  /** The request had no effect. In answer to an Execute, the transaction has ended on the node. */
+  record Failed(DatabaseException error) implements Reply {
+    static final int TAG = 4;
+
+    public Failed(ErrorCode code, String message) {
+      this(code.toException(message));
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      error.writeTo(writer.writeByte(TAG));
+    }
+  }
+
+  /**
+   * A batch ran, and the transaction is still open on the node.
+   *
+   * @param result {@link Rows}, {@link Failed} or {@link TooOld}
+   * @param hasReads whether it has read without locks here, so that a new snapshot needs validation
+   */
+  record Executed(
+      Reply result, long snapshot, boolean hasReads, boolean hasLocks, boolean hasWrites)
+      implements Reply {
+    static final int TAG = 5;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      result.writeTo(writer.writeByte(TAG));
+      writer
+          .writeLong(snapshot)
+          .writeBoolean(hasReads)
+          .writeBoolean(hasLocks)
+          .writeBoolean(hasWrites);
+    }
+  }
+
+  /**
+   * A shard's committed record of a commit.
+   *
+   * @param position of the PREPARE or the commit, else 0
+   * @param output the program's output, for a commit made by an Execute
+   */
+  record Outcome(State state, long position, byte[] output) implements Reply {
+    public static final Outcome ABORTED = new Outcome(State.ABORTED, 0);
+    public static final Outcome FORGOTTEN = new Outcome(State.FORGOTTEN, 0);
+    static final int TAG = 6;
+
+    /** What the shard knows. */
+    public enum State {
+      PREPARED,
+      COMMITTED,
+      ABORTED,
+      /** The id is below the shard's horizon, and has no record there. */
+      FORGOTTEN
+    }
+
+    public Outcome(State state, long position) {
+      this(state, position, new byte[0]);
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TAG).writeEnum(state).writeLong(position).writeBytes(output);
+    }
+
+    private static Outcome readFields(ByteReader reader) {
+      return new Outcome(reader.readEnum(State.values()), reader.readLong(), reader.readBytes());
+    }
+  }
+
+  /**
+   * The copy is unreachable, or it is not the primary that the request needs.
+   *
+   * @param mayHaveEffect whether the request may still commit
+   */
+  record Unavailable(boolean mayHaveEffect) implements Reply {
+    static final int TAG = 7;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TAG).writeBoolean(mayHaveEffect);
+    }
+  }
+}

@@ -1,0 +1,251 @@
+package io.cellgate.transport.protocol;
+
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.shard.ShardRequest;
+import io.cellgate.transport.Message;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A message to a node's {@link io.cellgate.transport.Service#SHARD} service. On the wire it follows
+ * a request id and the sender's clock, and starts with its tag.
+ */
+public sealed interface Request extends Message {
+  static Request readFrom(ByteReader reader) {
+    int tag = reader.readByte();
+    return switch (tag) {
+      case Read.TAG -> new Read(Pin.readFrom(reader), ShardRequest.readFrom(reader));
+      case ReadFrozen.TAG -> new ReadFrozen(reader.readLong(), ShardRequest.readFrom(reader));
+      case Freeze.TAG -> new Freeze(Pin.readFrom(reader), reader.readLong(), reader.readVarLong());
+      case RenewFrozen.TAG -> new RenewFrozen(reader.readLong(), reader.readVarLong());
+      case GetLogIndex.TAG -> new GetLogIndex(Pin.readFrom(reader));
+      case Execute.TAG -> Execute.readFields(reader);
+      case Commit.TAG ->
+          new Commit(
+              TransactionId.readFrom(reader),
+              TransactionId.readFrom(reader),
+              reader.readVarInt(),
+              reader.readList(ByteReader::readVarInt));
+      case Rollback.TAG -> new Rollback(TransactionId.readFrom(reader));
+      case Resolve.TAG -> new Resolve(TransactionId.readFrom(reader), reader.readLong());
+      case Inquire.TAG -> new Inquire(TransactionId.readFrom(reader), reader.readBoolean());
+      case DeadlockProbe.TAG -> DeadlockProbe.readFields(reader);
+      default -> throw new IllegalArgumentException("unknown request tag " + tag);
+    };
+  }
+
+  /**
+   * The cut that a request is pinned to.
+   *
+   * @param maxStalenessNanos measured from arrival, or {@link #UNCHECKED} for a later page
+   * @param waitNanos how long the copy may wait to reach {@code position}
+   */
+  record Pin(long position, long maxStalenessNanos, long waitNanos) {
+    public static final long UNCHECKED = -1;
+
+    void writeTo(ByteWriter writer) {
+      writer.writeLong(position).writeLong(maxStalenessNanos).writeVarLong(waitNanos);
+    }
+
+    static Pin readFrom(ByteReader reader) {
+      return new Pin(reader.readLong(), reader.readLong(), reader.readVarLong());
+    }
+  }
+
+  /** A request that any copy can serve once it has reached the cut. */
+  sealed interface Pinned extends Request {
+    Pin pin();
+  }
+
+  /** Runs a program at a cut. Answered by {@link Reply.Rows}. */
+  record Read(Pin pin, ShardRequest work) implements Pinned {
+    static final int TAG = 1;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      pin.writeTo(writer.writeByte(TAG));
+      work.writeTo(writer);
+    }
+  }
+
+  /** Runs a program on a cut that this copy froze. Answered by {@link Reply.Rows}. */
+  record ReadFrozen(long frozenId, ShardRequest work) implements Request {
+    static final int TAG = 2;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      work.writeTo(writer.writeByte(TAG).writeLong(frozenId));
+    }
+  }
+
+  /** Keeps a cut readable for {@code leaseNanos}. Answered by {@link Reply.Reached}. */
+  record Freeze(Pin pin, long frozenId, long leaseNanos) implements Pinned {
+    static final int TAG = 3;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      pin.writeTo(writer.writeByte(TAG));
+      writer.writeLong(frozenId).writeVarLong(leaseNanos);
+    }
+  }
+
+  /** Restarts a frozen cut's lease; a lease of 0 releases it. Not answered. */
+  record RenewFrozen(long frozenId, long leaseNanos) implements Request {
+    static final int TAG = 4;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TAG).writeLong(frozenId).writeVarLong(leaseNanos);
+    }
+  }
+
+  /** Answered by {@link Reply.Reached}. */
+  record GetLogIndex(Pin pin) implements Pinned {
+    static final int TAG = 5;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      pin.writeTo(writer.writeByte(TAG));
+    }
+  }
+
+  /**
+   * A request that only a serving primary handles. Other copies answer {@link Reply.Unavailable}.
+   */
+  sealed interface ForPrimary extends Request {}
+
+  /**
+   * Runs one batch of a transaction on a primary. The transaction lives only as long as this
+   * connection and the primary's term. Answered by {@link Reply.Executed}.
+   *
+   * @param opens whether the request may create the transaction
+   * @param batch increases within a transaction; repeating a number replaces that attempt
+   * @param firstDiscardedBatch writes from this batch on were rolled back
+   * @param snapshot if it is above the previous one, earlier reads are validated first
+   * @param mayAdvance whether the node may move the snapshot, since no other shard was read
+   * @param commitId if present, the node commits after the last page
+   * @param work null to validate only
+   */
+  record Execute(
+      TransactionId owner,
+      boolean opens,
+      int batch,
+      int firstDiscardedBatch,
+      long snapshot,
+      boolean mayAdvance,
+      long waitNanos,
+      @Nullable TransactionId commitId,
+      @Nullable ShardRequest work)
+      implements ForPrimary {
+    static final int TAG = 6;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      owner.writeTo(writer.writeByte(TAG));
+      writer.writeBoolean(opens).writeVarInt(batch).writeVarInt(firstDiscardedBatch);
+      writer.writeLong(snapshot).writeBoolean(mayAdvance).writeVarLong(waitNanos);
+      writer.writeBoolean(commitId != null);
+      if (commitId != null) {
+        commitId.writeTo(writer);
+      }
+      writer.writeBoolean(work != null);
+      if (work != null) {
+        work.writeTo(writer);
+      }
+    }
+
+    private static Execute readFields(ByteReader reader) {
+      return new Execute(
+          TransactionId.readFrom(reader),
+          reader.readBoolean(),
+          reader.readVarInt(),
+          reader.readVarInt(),
+          reader.readLong(),
+          reader.readBoolean(),
+          reader.readVarLong(),
+          reader.readBoolean() ? TransactionId.readFrom(reader) : null,
+          reader.readBoolean() ? ShardRequest.readFrom(reader) : null);
+    }
+  }
+
+  /**
+   * Logs a commit if {@code participants} is one shard, else a PREPARE. Idempotent. Any answer but
+   * {@link Reply.Outcome} leaves the outcome open until an {@link Inquire}.
+   */
+  record Commit(
+      TransactionId owner,
+      TransactionId commitId,
+      int firstDiscardedBatch,
+      List<Integer> participants)
+      implements ForPrimary {
+    static final int TAG = 7;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      owner.writeTo(writer.writeByte(TAG));
+      commitId.writeTo(writer);
+      writer
+          .writeVarInt(firstDiscardedBatch)
+          .writeList(participants, (shard, output) -> output.writeVarInt(shard));
+    }
+  }
+
+  /** Ends a transaction that has logged nothing. Not answered. */
+  record Rollback(TransactionId owner) implements ForPrimary {
+    static final int TAG = 8;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      owner.writeTo(writer.writeByte(TAG));
+    }
+  }
+
+  /** Reports a decided outcome: the commit position, or {@link #ABORTED}. Not answered. */
+  record Resolve(TransactionId commitId, long commitPosition) implements ForPrimary {
+    public static final long ABORTED = 0;
+    static final int TAG = 9;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      commitId.writeTo(writer.writeByte(TAG));
+      writer.writeLong(commitPosition);
+    }
+  }
+
+  /**
+   * Asks for this shard's record of a commit. A primary that has none first logs a fence, which
+   * makes one impossible. Answered by {@link Reply.Outcome}.
+   */
+  record Inquire(TransactionId commitId, boolean crossShard) implements ForPrimary {
+    static final int TAG = 10;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      commitId.writeTo(writer.writeByte(TAG));
+      writer.writeBoolean(crossShard);
+    }
+  }
+
+  /**
+   * States that {@code initiator} waits, directly or not, for a lock of {@code holder}. A node
+   * sends it to the holder's router, which passes it to the nodes where the holder is running. A
+   * probe that returns to its initiator proves a deadlock. Not answered.
+   */
+  record DeadlockProbe(TransactionId initiator, TransactionId holder, int hopCount)
+      implements ForPrimary {
+    static final int TAG = 11;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      initiator.writeTo(writer.writeByte(TAG));
+      holder.writeTo(writer);
+      writer.writeVarInt(hopCount);
+    }
+
+    private static DeadlockProbe readFields(ByteReader reader) {
+      return new DeadlockProbe(
+          TransactionId.readFrom(reader), TransactionId.readFrom(reader), reader.readVarInt());
+    }
+  }
+}
