@@ -1,0 +1,84 @@
+package io.cellgate.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cellgate.core.shard.Cursor;
+import io.cellgate.core.shard.KeyRange;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.NavigableMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A base cursor with newer writes laid over it. Both inputs have the same key order. */
+public final class MergeCursor implements Cursor {
+  private final Cursor base;
+  private final Supplier<@Nullable Write> overlay;
+  private final int direction;
+  private boolean baseConsumed = true;
+  private boolean baseHasEntry;
+  private @Nullable Write nextWrite;
+  private @Nullable Write currentWrite;
+
+  private MergeCursor(
+      Cursor base, Write firstWrite, Supplier<@Nullable Write> overlay, boolean descending) {
+    this.nextWrite = firstWrite;
+    this.base = base;
+    this.overlay = overlay;
+    this.direction = descending ? -1 : 1;
+  }
+
+  /** Lays the writes that {@code overlay} returns, up to its first null, over {@code base}. */
+  static Cursor merge(Cursor base, Supplier<@Nullable Write> overlay, boolean descending) {
+    Write firstWrite = overlay.get();
+    return firstWrite == null ? base : new MergeCursor(base, firstWrite, overlay, descending);
+  }
+
+  /** Lays the part of {@code writes} that is in {@code range} over {@code base}. */
+  public static Cursor merge(
+      Cursor base, NavigableMap<byte[], Write> writes, KeyRange range, boolean descending) {
+    Iterator<Write> remaining = range.selectFrom(writes, descending).values().iterator();
+    return merge(base, () -> remaining.hasNext() ? remaining.next() : null, descending);
+  }
+
+  @Override
+  public boolean advance() {
+    while (true) {
+      if (baseConsumed) {
+        baseHasEntry = base.advance();
+        baseConsumed = false;
+      }
+      Write write = nextWrite;
+      int order =
+          write == null
+              ? -1
+              : baseHasEntry ? direction * Arrays.compareUnsigned(base.getKey(), write.key()) : 1;
+      if (write == null || order < 0) {
+        currentWrite = null;
+        baseConsumed = baseHasEntry;
+        return baseHasEntry;
+      }
+      baseConsumed = order == 0;
+      currentWrite = write;
+      nextWrite = overlay.get();
+      if (write.value() != null) {
+        return true;
+      }
+    }
+  }
+
+  @Override
+  public byte[] getKey() {
+    return currentWrite == null ? base.getKey() : currentWrite.key();
+  }
+
+  @Override
+  public byte[] getValue() {
+    return currentWrite == null ? base.getValue() : requireNonNull(currentWrite.value());
+  }
+
+  @Override
+  public void close() {
+    base.close();
+  }
+}

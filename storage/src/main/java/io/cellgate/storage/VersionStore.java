@@ -1,0 +1,184 @@
+package io.cellgate.storage;
+
+import io.cellgate.core.shard.Cursor;
+import io.cellgate.core.shard.KeyRange;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads at any recent position. The engine holds the state as of one log entry some seconds ago,
+ * and the changes of later entries wait in memory. So applying an entry reads nothing, the disk
+ * holds no old versions, and replaying the log after a restart rebuilds the history. See
+ * journal/version-store.md.
+ */
+public final class VersionStore {
+  private static final int MAX_WRITES_PER_EVICTION = 2048;
+
+  /**
+   * The effect of one log entry.
+   *
+   * @param position of the entry; at or above the commit position of all its versions
+   * @param metadata unversioned writes, which only a restart or a state transfer reads
+   */
+  public record Change(
+      long term,
+      long index,
+      long position,
+      List<Version> versions,
+      List<Write> metadata,
+      List<KeyRange> discardedRanges) {
+    private long getMemoryBytes() {
+      long byteCount = Write.sumMemoryBytes(metadata);
+      for (Version version : versions) {
+        byteCount += version.write().getMemoryBytes();
+      }
+      return byteCount;
+    }
+  }
+
+  private final Engine engine;
+  private final NavigableMap<byte[], VersionChain> chains = new TreeMap<>(KeyRange.KEY_ORDER);
+  private final Deque<Change> changes = new ArrayDeque<>();
+  private long floorPosition;
+  private long floorIndex;
+  private long memoryBytes;
+
+  /** Creates a store over {@code engine}, which holds the state as of the given entry. */
+  public VersionStore(Engine engine, long floorIndex, long floorPosition) {
+    this.engine = engine;
+    this.floorIndex = floorIndex;
+    this.floorPosition = floorPosition;
+  }
+
+  /** Returns the lowest position that can be read. */
+  public long getFloorPosition() {
+    return floorPosition;
+  }
+
+  public long getMemoryBytes() {
+    return memoryBytes;
+  }
+
+  /** Returns whether a change at or below {@code position} is still in memory. */
+  public boolean hasChangeThrough(long position) {
+    return !changes.isEmpty() && changes.getFirst().position() <= position;
+  }
+
+  public void add(Change change) {
+    changes.addLast(change);
+    memoryBytes += change.getMemoryBytes();
+    for (Version version : change.versions()) {
+      chains.computeIfAbsent(version.write().key(), _ -> new VersionChain()).add(version);
+    }
+  }
+
+  /** Returns the versions of {@code key} that are still in memory. */
+  public @Nullable VersionChain findChain(byte[] key) {
+    return chains.get(key);
+  }
+
+  public Collection<VersionChain> findChains(KeyRange range) {
+    return range.selectFrom(chains, false).values();
+  }
+
+  public byte @Nullable [] get(byte[] key, long position) {
+    VersionChain chain = chains.get(key);
+    Version version = chain == null ? null : chain.findAt(position);
+    return version == null ? engine.get(key) : version.write().value();
+  }
+
+  /** Scans at {@code position}, and passes every chain up to the cursor to {@code onChain}. */
+  public Cursor scan(
+      KeyRange range, boolean descending, long position, Consumer<VersionChain> onChain) {
+    Iterator<VersionChain> remaining = range.selectFrom(chains, descending).values().iterator();
+    Supplier<@Nullable Write> overlay =
+        () -> {
+          while (remaining.hasNext()) {
+            VersionChain chain = remaining.next();
+            onChain.accept(chain);
+            Version version = chain.findAt(position);
+            if (version != null) {
+              return version.write();
+            }
+          }
+          return null;
+        };
+    return MergeCursor.merge(engine.scan(range, descending), overlay, descending);
+  }
+
+  /** Returns the index of the last entry at or below {@code position}. */
+  public long findLogIndex(long position) {
+    for (Change change : changes.reversed()) {
+      if (change.position() <= position) {
+        return change.index();
+      }
+    }
+    return floorIndex;
+  }
+
+  /** Freezes the cut {@code position}, at or below which no PREPARE may be in doubt. */
+  public FrozenView freeze(long position) {
+    NavigableMap<byte[], Write> overlay = new TreeMap<>(KeyRange.KEY_ORDER);
+    for (VersionChain chain : chains.values()) {
+      Version version = chain.findAt(position);
+      if (version != null) {
+        overlay.put(version.write().key(), version.write());
+      }
+    }
+    return new FrozenView(engine.createSnapshot(), overlay);
+  }
+
+  /**
+   * Moves a bounded number of the changes at or below {@code position} into the engine, atomically
+   * with the write that {@code createMarker} returns for the last of them.
+   *
+   * @return whether it moved any
+   */
+  public boolean evictThrough(long position, Function<Change, Write> createMarker) {
+    List<Change> evicted = new ArrayList<>();
+    NavigableMap<byte[], Write> writes = new TreeMap<>(KeyRange.KEY_ORDER);
+    List<KeyRange> discardedRanges = new ArrayList<>();
+    int writeCount = 0;
+    for (Change change : changes) {
+      if (change.position() > position || writeCount >= MAX_WRITES_PER_EVICTION) {
+        break;
+      }
+      evicted.add(change);
+      change.versions().forEach(version -> writes.put(version.write().key(), version.write()));
+      change.metadata().forEach(write -> writes.put(write.key(), write));
+      discardedRanges.addAll(change.discardedRanges());
+      writeCount += change.versions().size() + change.metadata().size();
+    }
+    if (evicted.isEmpty()) {
+      return false;
+    }
+    List<Write> batch = new ArrayList<>(writes.values());
+    batch.add(createMarker.apply(evicted.getLast()));
+    if (!engine.tryWrite(batch, discardedRanges)) {
+      return false;
+    }
+    evicted.forEach(_ -> removeOldestChange());
+    return true;
+  }
+
+  private void removeOldestChange() {
+    Change change = changes.removeFirst();
+    for (Version version : change.versions()) {
+      chains.computeIfPresent(
+          version.write().key(), (_, chain) -> chain.removeOldest() ? chain : null);
+    }
+    memoryBytes -= change.getMemoryBytes();
+    floorIndex = change.index();
+    floorPosition = change.position();
+  }
+}
