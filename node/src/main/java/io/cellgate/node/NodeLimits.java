@@ -1,0 +1,41 @@
+package io.cellgate.node;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+/**
+ * The memory and time bounds of a node.
+ *
+ * @param historyNanos how far below its closed position a copy can read
+ * @param maxPinnedHistoryNanos how far open read-write transactions can extend that on a primary
+ * @param historyBytes recent versions in memory; above it bulk writes wait, above twice it all do
+ * @param maxTransactionBytes one transaction's writes and locks on this shard, as held in memory
+ * @param outcomeRetentionNanos the least time for which a commit's outcome can be asked for
+ * @param inDoubtTimeoutNanos how long a participant waits for RESOLVE before it asks the others
+ * @param flushIntervalNanos how often the engine is flushed, which lets the log be truncated
+ */
+public record NodeLimits(
+    long historyNanos,
+    long maxPinnedHistoryNanos,
+    long historyBytes,
+    long maxTransactionBytes,
+    int maxWaitingReads,
+    int maxFrozenCuts,
+    long outcomeRetentionNanos,
+    long inDoubtTimeoutNanos,
+    long flushIntervalNanos) {
+
+  /** Returns the defaults for a process whose heap can grow to {@code maxHeapBytes}. */
+  public static NodeLimits createDefault(long maxHeapBytes) {
+    return new NodeLimits(
+        SECONDS.toNanos(7),
+        SECONDS.toNanos(60),
+        maxHeapBytes / 8,
+        Math.min(64 << 20, maxHeapBytes / 8),
+        32_768,
+        64,
+        SECONDS.toNanos(20),
+        MILLISECONDS.toNanos(700),
+        SECONDS.toNanos(60));
+  }
+}

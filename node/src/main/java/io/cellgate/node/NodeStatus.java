@@ -1,0 +1,36 @@
+package io.cellgate.node;
+
+import io.cellgate.replication.ReplicationStatus;
+import java.util.List;
+
+/**
+ * A node's state, for operators.
+ *
+ * @param lagNanos how far {@code closedPosition} is behind this process's position clock
+ * @param proofAgeNanos the age of the newest freshness proof, or -1 if there is none
+ */
+public record NodeStatus(
+    Role role,
+    long appliedIndex,
+    long closedPosition,
+    long lagNanos,
+    long proofAgeNanos,
+    boolean readable,
+    long historyBytes,
+    int waitingReadCount,
+    int openTransactionCount,
+    int lockCount,
+    int frozenCutCount,
+    List<InDoubt> inDoubt,
+    ReplicationStatus replication) {
+
+  /** A copy is recovering until it is verified. */
+  public enum Role {
+    PRIMARY,
+    REPLICA,
+    RECOVERING
+  }
+
+  /** A PREPARE whose RESOLVE this copy has not applied. */
+  public record InDoubt(String transactionId, List<Integer> participants, long ageNanos) {}
+}

@@ -1,0 +1,271 @@
+package io.cellgate.node;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.position.PositionClock;
+import io.cellgate.core.runtime.Counters;
+import io.cellgate.core.runtime.EventLoop;
+import io.cellgate.core.shard.ShardProgram;
+import io.cellgate.core.topology.NodeSpec;
+import io.cellgate.core.topology.Topology;
+import io.cellgate.node.primary.PrimaryTerm;
+import io.cellgate.node.read.ReadService;
+import io.cellgate.node.service.Call;
+import io.cellgate.node.service.NodeContext;
+import io.cellgate.node.service.ProgramRunner;
+import io.cellgate.node.state.ShardState;
+import io.cellgate.node.state.StateTransfer;
+import io.cellgate.replication.LogEntry;
+import io.cellgate.replication.ReplicatedLog;
+import io.cellgate.storage.Engine;
+import io.cellgate.transport.Connection;
+import io.cellgate.transport.Network;
+import io.cellgate.transport.Service;
+import io.cellgate.transport.protocol.NodeLink;
+import io.cellgate.transport.protocol.Reply;
+import io.cellgate.transport.protocol.Request;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One copy of one shard: applies the log, and serves reads and transactions, on one event loop. */
+public final class ShardNode {
+  private static final long MAINTENANCE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+  private static final long APPLY_SLICE_NANOS = MILLISECONDS.toNanos(2);
+  private static final int MAX_ENTRIES_PER_SLICE = 1024;
+  private static final long NOT_ELECTED = Long.MAX_VALUE;
+
+  private final Topology topology;
+  private final Network network;
+  private final EventLoop loop;
+  private final ShardState state;
+  private final StateTransfer transfer;
+  private final ReplicatedLog log;
+  private final NodeContext context;
+  private final ReadService reads;
+  private final EngineWriter engineWriter;
+  private final CopyReporter reporter;
+  private @Nullable PrimaryTerm primary;
+
+  /** The first entry of the term that this copy was elected for and has not started serving. */
+  private long firstIndexOfTerm = NOT_ELECTED;
+
+  private boolean applyScheduled;
+  private long applyDelayNanos;
+  private boolean draining;
+
+  public ShardNode(
+      Topology topology,
+      NodeSpec spec,
+      EventLoop loop,
+      Network network,
+      PositionClock clock,
+      Engine engine,
+      ReplicatedLog.Factory logFactory,
+      ShardProgram.Decoder decoder,
+      NodeLimits limits,
+      Counters counters) {
+    this.topology = topology;
+    this.network = network;
+    this.loop = loop;
+    this.state = new ShardState(engine);
+    clock.observe(state.getClosedPosition());
+    this.transfer = new StateTransfer(loop, engine, state, this::scheduleApply);
+    this.log = logFactory.start(new LogListener(), transfer, state.getApplied());
+    this.context =
+        new NodeContext(
+            spec, loop, clock, log, state, new ProgramRunner(decoder), limits, counters);
+    this.reads = new ReadService(context);
+    this.engineWriter = new EngineWriter(context, engine);
+    this.reporter = new CopyReporter(context, () -> !draining && reads.isReadable());
+    network.listen(Service.SHARD, RequestHandler::new);
+    network.listen(Service.TRACKING, reporter::accept);
+    loop.schedule(MAINTENANCE_INTERVAL_NANOS, this::runMaintenance);
+  }
+
+  public NodeStatus getStatus() {
+    NodeStatus.Role role =
+        !log.isVerified()
+            ? NodeStatus.Role.RECOVERING
+            : primary != null ? NodeStatus.Role.PRIMARY : NodeStatus.Role.REPLICA;
+    long position = context.clock().getPosition();
+    List<NodeStatus.InDoubt> inDoubt =
+        state.getPrepared().stream()
+            .map(prepared ->
+                new NodeStatus.InDoubt(
+                    prepared.command().id().toString(),
+                    prepared.command().participants(),
+                    position - prepared.intent().getPosition()))
+            .toList();
+    return new NodeStatus(
+        role,
+        state.getApplied().index(),
+        state.getClosedPosition(),
+        position - state.getClosedPosition(),
+        state.getProofs().getAgeNanos(loop.nanoTime()),
+        reads.isReadable(),
+        state.getVersions().getMemoryBytes(),
+        reads.getWaitingCount(),
+        primary == null ? 0 : primary.getOpenTransactionCount(),
+        primary == null ? 0 : primary.getLockCount(),
+        reads.getFrozenCutCount(),
+        inDoubt,
+        log.getStatus());
+  }
+
+  /** Injects lag: entries are applied only once they are {@code delayNanos} old. 0 removes it. */
+  public void setApplyDelay(long delayNanos) {
+    applyDelayNanos = delayNanos;
+    scheduleApply();
+  }
+
+  /** While draining, this copy still replicates, but takes no reads and no primary role. */
+  public void setDraining(boolean draining) {
+    this.draining = draining;
+  }
+
+  public void transferPrimary(int copyIndex) {
+    log.transferPrimary(copyIndex);
+  }
+
+  /** See {@link ReplicatedLog#acceptDataLoss}. */
+  public void acceptDataLoss() {
+    log.acceptDataLoss();
+  }
+
+  private void scheduleApply() {
+    if (!applyScheduled) {
+      applyScheduled = true;
+      loop.execute(this::applySlice);
+    }
+  }
+
+  private void applySlice() {
+    applyScheduled = false;
+    long start = loop.nanoTime();
+    int entryCount = 0;
+    while (applyNextEntry()) {
+      if (++entryCount == MAX_ENTRIES_PER_SLICE || loop.nanoTime() - start > APPLY_SLICE_NANOS) {
+        // Replaying a long log would otherwise fill memory between two maintenance runs.
+        engineWriter.evictHistory(primary);
+        scheduleApply();
+        break;
+      }
+    }
+    if (entryCount > 0) {
+      reads.onProgress();
+      reporter.reportProgress();
+    }
+  }
+
+  private boolean applyNextEntry() {
+    long index = state.getApplied().index() + 1;
+    if (transfer.isInstalling()
+        || index > log.getCommitted().index()
+        || engineWriter.isBacklogged()) {
+      return false;
+    }
+    LogEntry entry = log.getCommittedEntry(index);
+    if (applyDelayNanos > 0 && context.clock().getPosition() - entry.position() < applyDelayNanos) {
+      return false;
+    }
+    state.apply(entry);
+    state
+        .getOutcomes()
+        .expireSingleShardBelow(entry.position() - context.limits().outcomeRetentionNanos());
+    engineWriter.recordApplied(entry);
+    if (primary != null) {
+      primary.onApplied();
+    } else if (index >= firstIndexOfTerm) {
+      primary = new PrimaryTerm(context, topology, network);
+    }
+    return true;
+  }
+
+  private void runMaintenance() {
+    loop.schedule(MAINTENANCE_INTERVAL_NANOS, this::runMaintenance);
+    if (!transfer.isInstalling()) {
+      engineWriter.evictHistory(primary);
+      engineWriter.flushIfDue();
+    }
+    if (state.getApplied().index() < log.getCommitted().index()) {
+      scheduleApply();
+    }
+    // A primary acknowledges a write only after applying it, so a slow applier gives up the role.
+    log.setDraining(draining || isApplyLagging());
+    if (primary != null) {
+      primary.runMaintenance(reporter.getResolvedEverywhere());
+    }
+    reads.expire();
+    reporter.reportIfSilent();
+  }
+
+  private boolean isApplyLagging() {
+    long nextIndex = state.getApplied().index() + 1;
+    return !transfer.isInstalling()
+        && nextIndex <= log.getCommitted().index()
+        && log.getCommitted().position() - log.getCommittedEntry(nextIndex).position()
+            > ReplicatedLog.LEASE_NANOS;
+  }
+
+  private final class LogListener implements ReplicatedLog.Listener {
+    @Override
+    public void onCommit() {
+      scheduleApply();
+    }
+
+    @Override
+    public void onElected(long term, long firstIndex) {
+      firstIndexOfTerm = firstIndex;
+    }
+
+    @Override
+    public void onDeposed() {
+      firstIndexOfTerm = NOT_ELECTED;
+      PrimaryTerm ended = primary;
+      primary = null;
+      if (ended != null) {
+        ended.onDeposed();
+      }
+    }
+
+    @Override
+    public void onFreshnessProof(long nanoTime, long index) {
+      state.getProofs().add(nanoTime, index);
+      state.getProofs().advanceTo(state.getApplied().index());
+    }
+  }
+
+  private final class RequestHandler implements Connection.Handler {
+    private final Connection connection;
+
+    RequestHandler(Connection connection) {
+      this.connection = connection;
+    }
+
+    @Override
+    public void onMessage(ByteReader message) {
+      Call call =
+          new Call(connection, NodeLink.readEnvelope(message, context.clock()), context.clock());
+      switch (Request.readFrom(message)) {
+        case Request.Pinned request -> reads.submit(call, request);
+        case Request.ReadFrozen request -> reads.submit(call, request);
+        case Request.RenewFrozen request -> reads.renew(request);
+        case Request.ForPrimary request -> {
+          if (primary == null) {
+            call.reply(new Reply.Unavailable(false));
+          } else {
+            primary.handle(call, request);
+          }
+        }
+      }
+    }
+
+    @Override
+    public void onClose() {
+      if (primary != null) {
+        primary.onConnectionClosed(connection);
+      }
+    }
+  }
+}

@@ -1,0 +1,239 @@
+package io.cellgate.node.primary;
+
+import io.cellgate.core.codec.ByteKey;
+import io.cellgate.core.error.ClusterError;
+import io.cellgate.node.service.Call;
+import io.cellgate.node.service.NodeContext;
+import io.cellgate.node.state.Command;
+import io.cellgate.node.state.Intent;
+import io.cellgate.node.state.IntentIndex;
+import io.cellgate.node.state.ShardState;
+import io.cellgate.replication.LogEntry;
+import io.cellgate.storage.Write;
+import io.cellgate.transport.protocol.Reply;
+import io.cellgate.transport.protocol.Reply.Outcome;
+import io.cellgate.transport.protocol.Request;
+import io.cellgate.transport.protocol.TransactionId;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A primary's side of the commit protocol for one term: it decides what may be appended, tracks
+ * what is appended but not applied, and answers only from applied entries.
+ */
+final class CommitLog {
+  /** Work that waits for the entry {@code index} to be applied. */
+  private record Continuation(long index, long sequence, Runnable onApplied, Runnable onDeposed) {}
+
+  /** An appended PREPARE with no appended RESOLVE. It holds its locks. */
+  private record Unresolved(LockTable.Owner owner, List<Write> writes, long position) {}
+
+  private final NodeContext context;
+  private final ShardState state;
+  private final LockTable locks;
+  private final IntentIndex unapplied = new IntentIndex();
+  private final Map<TransactionId, Long> unappliedIndexes = new HashMap<>();
+  private final Map<TransactionId, Unresolved> unresolved = new HashMap<>();
+  private final PriorityQueue<Continuation> continuations =
+      new PriorityQueue<>(
+          Comparator.comparingLong(Continuation::index).thenComparingLong(Continuation::sequence));
+  private final LongAdder singleShardCommits;
+  private final LongAdder prepares;
+  private long lastSequence;
+  private long unappliedBytes;
+  private long appendedHorizon;
+
+  /** Starts a term whose first entry is applied, and takes back the locks of all PREPAREs. */
+  CommitLog(NodeContext context, LockTable locks) {
+    this.context = context;
+    this.state = context.state();
+    this.locks = locks;
+    this.appendedHorizon = state.getOutcomes().getHorizon();
+    this.singleShardCommits = context.counters().getCounter("node_single_shard_commits_total");
+    this.prepares = context.counters().getCounter("node_prepares_total");
+    for (ShardState.Prepared prepared : state.getPrepared()) {
+      Command.Prepare command = prepared.command();
+      LockTable.Owner owner = new LockTable.Owner(command.id(), null);
+      command.writeSet().writes().forEach(write -> locks.tryAcquire(write.key(), owner));
+      command.lockedKeys().forEach(key -> locks.tryAcquire(key, owner));
+      unresolved.put(
+          command.id(),
+          new Unresolved(owner, command.writeSet().writes(), prepared.intent().getPosition()));
+    }
+  }
+
+  IntentIndex getUnapplied() {
+    return unapplied;
+  }
+
+  long getUnappliedBytes() {
+    return unappliedBytes;
+  }
+
+  boolean hasRecord(TransactionId id) {
+    return unappliedIndexes.containsKey(id) || state.findOutcome(id) != null;
+  }
+
+  boolean isUnresolved(TransactionId id) {
+    return unresolved.containsKey(id);
+  }
+
+  /**
+   * Appends the commit or PREPARE of {@code transaction}, which is no longer open, and answers
+   * {@code call} once it is applied. A commit passes its locks on at once.
+   */
+  void commit(
+      Call call,
+      OpenTransaction transaction,
+      TransactionId id,
+      List<Integer> participants,
+      byte[] output) {
+    String obstacle = findObstacle(transaction, id);
+    if (obstacle != null) {
+      locks.releaseAll(transaction.owner);
+      call.fail(ClusterError.CONFLICT, "Rolled back: " + obstacle + "; try restarting transaction");
+      return;
+    }
+    Command.WriteSet writeSet = transaction.getWriteSet();
+    if (participants.size() == 1) {
+      LogEntry entry = appendRecord(id, new Command.Commit(id, writeSet, output));
+      addUnapplied(
+          entry,
+          new Intent(writeSet.writes(), entry.position(), entry.position(), entry.index()),
+          writeSet.writes());
+      locks.releaseAll(transaction.owner);
+      singleShardCommits.increment();
+    } else {
+      List<byte[]> lockedKeys =
+          transaction.owner.keys.stream()
+              .filter(key -> !transaction.writes.containsKey(key))
+              .toList();
+      LogEntry entry =
+          appendRecord(id, new Command.Prepare(id, writeSet, lockedKeys, participants));
+      addUnapplied(
+          entry,
+          new Intent(writeSet.writes(), entry.position(), Intent.UNDECIDED, entry.index()),
+          writeSet.writes());
+      transaction.owner.connection = null;
+      unresolved.put(id, new Unresolved(transaction.owner, writeSet.writes(), entry.position()));
+      prepares.increment();
+    }
+    replyWithOutcome(call, id);
+  }
+
+  private @Nullable String findObstacle(OpenTransaction transaction, TransactionId id) {
+    if (hasRecord(id) || id.position() < appendedHorizon) {
+      return "the commit arrived after recovery had fenced it";
+    }
+    for (Map.Entry<ByteKey, byte[]> guard : transaction.guards.entrySet()) {
+      byte[] key = guard.getKey().bytes();
+      if (unapplied.findBlocking(key, Long.MAX_VALUE) != null
+          || state.getInDoubt().findBlocking(key, Long.MAX_VALUE) != null
+          || !Arrays.equals(state.getVersions().get(key, Long.MAX_VALUE), guard.getValue())) {
+        return "a table definition changed during the transaction";
+      }
+    }
+    return null;
+  }
+
+  /** Appends the RESOLVE of a decided transaction and passes its locks on. Idempotent. */
+  void resolve(TransactionId id, long commitPosition) {
+    Unresolved transaction = unresolved.remove(id);
+    if (transaction == null) {
+      return;
+    }
+    // The next writer of these rows must land above their commit position.
+    context.clock().observe(commitPosition);
+    LogEntry entry = context.log().append(new Command.Resolve(id, commitPosition).encode());
+    if (commitPosition != Request.Resolve.ABORTED) {
+      // The outcome is already final, so no reader depends on this entry.
+      addUnapplied(
+          entry,
+          new Intent(transaction.writes(), transaction.position(), commitPosition, 0),
+          transaction.writes());
+    }
+    locks.releaseAll(transaction.owner());
+  }
+
+  void inquire(Call call, Request.Inquire request) {
+    TransactionId id = request.commitId();
+    if (!hasRecord(id) && !state.getOutcomes().mayBeForgotten(id, request.crossShard())) {
+      appendRecord(id, new Command.Fence(id));
+      context.counters().getCounter("node_fences_total").increment();
+    }
+    replyWithOutcome(call, id);
+  }
+
+  /** Answers with the record of {@code id}, which exists, is appended, or is below the horizon. */
+  void replyWithOutcome(Call call, TransactionId id) {
+    whenApplied(
+        unappliedIndexes.getOrDefault(id, 0L),
+        () -> call.reply(Objects.requireNonNullElse(state.findOutcome(id), Outcome.FORGOTTEN)),
+        () -> call.reply(new Reply.Unavailable(true)));
+  }
+
+  /**
+   * Forgets old outcomes.
+   *
+   * @param resolvedEverywhere a position at or below which no shard has anything in doubt
+   */
+  void raiseHorizon(long resolvedEverywhere) {
+    long retentionNanos = context.limits().outcomeRetentionNanos();
+    long horizon = Math.min(resolvedEverywhere, state.getClosedPosition() - retentionNanos);
+    if (horizon > appendedHorizon + retentionNanos / 4
+        && state.getOutcomes().hasOutcomeBelow(horizon)) {
+      appendedHorizon = horizon;
+      context.log().append(new Command.Horizon(horizon).encode());
+    }
+  }
+
+  /** Runs {@code onApplied} once the entry {@code index} is applied, at once if it already is. */
+  void whenApplied(long index, Runnable onApplied, Runnable onDeposed) {
+    if (index <= state.getApplied().index()) {
+      onApplied.run();
+    } else {
+      continuations.add(new Continuation(index, ++lastSequence, onApplied, onDeposed));
+    }
+  }
+
+  /** Must be called after each applied entry. */
+  void onApplied() {
+    while (!continuations.isEmpty()
+        && continuations.element().index() <= state.getApplied().index()) {
+      continuations.remove().onApplied().run();
+    }
+  }
+
+  void onDeposed() {
+    while (!continuations.isEmpty()) {
+      continuations.remove().onDeposed().run();
+    }
+  }
+
+  private LogEntry appendRecord(TransactionId id, Command command) {
+    LogEntry entry = context.log().append(command.encode());
+    unappliedIndexes.put(id, entry.index());
+    whenApplied(entry.index(), () -> unappliedIndexes.remove(id), () -> {});
+    return entry;
+  }
+
+  private void addUnapplied(LogEntry entry, Intent intent, List<Write> writes) {
+    long byteCount = Write.sumMemoryBytes(writes);
+    unapplied.add(intent);
+    unappliedBytes += byteCount;
+    whenApplied(
+        entry.index(),
+        () -> {
+          unapplied.remove(intent);
+          unappliedBytes -= byteCount;
+        },
+        () -> {});
+  }
+}

@@ -1,0 +1,121 @@
+package io.cellgate.node.primary;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.cellgate.core.topology.NodeSpec;
+import io.cellgate.core.topology.Topology;
+import io.cellgate.node.service.NodeContext;
+import io.cellgate.node.state.ShardState;
+import io.cellgate.transport.Network;
+import io.cellgate.transport.protocol.CommitTally;
+import io.cellgate.transport.protocol.NodeLink;
+import io.cellgate.transport.protocol.Reply.Outcome;
+import io.cellgate.transport.protocol.Request;
+import io.cellgate.transport.protocol.TransactionId;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** Decides the transactions whose RESOLVE is overdue by asking their other participants. */
+final class InDoubtRecovery {
+  private static final long MIN_RETRY_NANOS = MILLISECONDS.toNanos(100);
+  private static final long MAX_RETRY_NANOS = SECONDS.toNanos(1);
+
+  private static final class Inquiry {
+    final CommitTally tally;
+    long nextAttemptNanoTime;
+
+    Inquiry(CommitTally tally, long nextAttemptNanoTime) {
+      this.tally = tally;
+      this.nextAttemptNanoTime = nextAttemptNanoTime;
+    }
+  }
+
+  private final NodeContext context;
+  private final Topology topology;
+  private final Network network;
+  private final CommitLog commits;
+  private final Map<TransactionId, Inquiry> inquiries = new LinkedHashMap<>();
+  private final Map<String, NodeLink> links = new LinkedHashMap<>();
+
+  InDoubtRecovery(NodeContext context, Topology topology, Network network, CommitLog commits) {
+    this.context = context;
+    this.topology = topology;
+    this.network = network;
+    this.commits = commits;
+  }
+
+  void inquireOverdue() {
+    inquiries.keySet().removeIf(id -> !commits.isUnresolved(id));
+    for (ShardState.Prepared prepared : context.state().getPrepared()) {
+      long ageNanos = context.clock().getPosition() - prepared.intent().getPosition();
+      if (ageNanos < context.limits().inDoubtTimeoutNanos()) {
+        break;
+      }
+      if (commits.isUnresolved(prepared.command().id())) {
+        inquire(prepared, ageNanos);
+      }
+    }
+    if (inquiries.isEmpty()) {
+      stop();
+    }
+  }
+
+  void stop() {
+    inquiries.clear();
+    links.values().forEach(NodeLink::close);
+    links.clear();
+  }
+
+  private void inquire(ShardState.Prepared prepared, long ageNanos) {
+    TransactionId id = prepared.command().id();
+    long now = context.loop().nanoTime();
+    Inquiry inquiry =
+        inquiries.computeIfAbsent(
+            id, _ -> new Inquiry(new CommitTally(prepared.command().participants()), now));
+    if (now - inquiry.nextAttemptNanoTime < 0) {
+      return;
+    }
+    inquiry.nextAttemptNanoTime = now + Math.clamp(ageNanos / 20, MIN_RETRY_NANOS, MAX_RETRY_NANOS);
+    record(
+        id,
+        context.spec().shard(),
+        new Outcome(Outcome.State.PREPARED, prepared.intent().getPosition()));
+    for (int shard : inquiry.tally.getUndecidedShards()) {
+      // All copies at once: only the primary answers, and a silent former primary delays nothing.
+      for (NodeSpec copy : topology.getCopies(shard)) {
+        getLink(copy.id())
+            .call(
+                new Request.Inquire(id, true),
+                reply -> {
+                  if (reply instanceof Outcome outcome) {
+                    record(id, shard, outcome);
+                  }
+                });
+      }
+    }
+  }
+
+  private void record(TransactionId id, int shard, Outcome outcome) {
+    Inquiry inquiry = inquiries.get(id);
+    if (inquiry == null) {
+      return;
+    }
+    inquiry.tally.record(shard, outcome);
+    Outcome decision = inquiry.tally.getDecision();
+    if (decision != null && commits.isUnresolved(id)) {
+      // A commit is remembered until this shard's RESOLVE commits, so FORGOTTEN is not one.
+      commits.resolve(
+          id,
+          decision.state() == Outcome.State.COMMITTED
+              ? decision.position()
+              : Request.Resolve.ABORTED);
+      context.counters().getCounter("node_recovered_transactions_total").increment();
+    }
+  }
+
+  private NodeLink getLink(String nodeId) {
+    return links.computeIfAbsent(
+        nodeId, _ -> new NodeLink(nodeId, context.loop(), network, context.clock(), _ -> {}));
+  }
+}

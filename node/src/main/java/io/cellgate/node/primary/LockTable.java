@@ -1,0 +1,89 @@
+package io.cellgate.node.primary;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cellgate.core.codec.ByteKey;
+import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.transport.Connection;
+import io.cellgate.transport.protocol.TransactionId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Exclusive key locks, granted in arrival order. They last for one primary term. */
+final class LockTable {
+  /** The holder of a set of locks: an open transaction, and later its PREPARE. */
+  static final class Owner {
+    final TransactionId id;
+    final List<byte[]> keys = new ArrayList<>();
+
+    /** The connection to the owner's router, or null once the owner can wait for nothing more. */
+    @Nullable Connection connection;
+
+    Owner(TransactionId id, @Nullable Connection connection) {
+      this.id = id;
+      this.connection = connection;
+    }
+  }
+
+  private static final class Lock {
+    Owner holder;
+    @Nullable LinkedHashMap<Owner, Runnable> waiters;
+
+    Lock(Owner holder) {
+      this.holder = holder;
+    }
+  }
+
+  private final Map<ByteKey, Lock> locks = new HashMap<>();
+
+  /** Returns whether {@code owner} now holds the lock on {@code key}. */
+  boolean tryAcquire(byte[] key, Owner owner) {
+    Lock existing = locks.putIfAbsent(new ByteKey(key), new Lock(owner));
+    if (existing == null) {
+      owner.keys.add(key);
+    }
+    return existing == null || existing.holder.equals(owner);
+  }
+
+  /** Queues {@code owner} for a held lock. {@code onGranted} must only schedule work. */
+  Cancellable enqueue(byte[] key, Owner owner, Runnable onGranted) {
+    Lock lock = requireNonNull(locks.get(new ByteKey(key)));
+    if (lock.waiters == null) {
+      lock.waiters = new LinkedHashMap<>();
+    }
+    Map<Owner, Runnable> waiters = lock.waiters;
+    waiters.put(owner, onGranted);
+    return () -> waiters.remove(owner);
+  }
+
+  @Nullable Owner findHolder(byte[] key) {
+    Lock lock = locks.get(new ByteKey(key));
+    return lock == null ? null : lock.holder;
+  }
+
+  void releaseAll(Owner owner) {
+    for (byte[] key : owner.keys) {
+      locks.computeIfPresent(new ByteKey(key), (_, lock) -> passToNextWaiter(key, lock));
+    }
+    owner.keys.clear();
+  }
+
+  int getCount() {
+    return locks.size();
+  }
+
+  private static @Nullable Lock passToNextWaiter(byte[] key, Lock lock) {
+    Map.Entry<Owner, Runnable> next = lock.waiters == null ? null : lock.waiters.pollFirstEntry();
+    if (next == null) {
+      return null;
+    }
+    lock.holder = next.getKey();
+    lock.holder.keys.add(key);
+    next.getValue().run();
+    return lock;
+  }
+}

@@ -1,0 +1,209 @@
+package io.cellgate.node.primary;
+
+import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.topology.Topology;
+import io.cellgate.node.service.Call;
+import io.cellgate.node.service.NodeContext;
+import io.cellgate.transport.Connection;
+import io.cellgate.transport.Network;
+import io.cellgate.transport.protocol.Reply;
+import io.cellgate.transport.protocol.Request;
+import io.cellgate.transport.protocol.TransactionId;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that a copy does as primary. It is created once the term's first entry is applied, and
+ * discarded with all open transactions when the term ends.
+ */
+public final class PrimaryTerm {
+  /** A transaction belongs to one connection, so a request from an older one cannot affect it. */
+  private record TransactionKey(Connection connection, TransactionId owner) {}
+
+  private static final int MAX_OPEN_TRANSACTIONS = 32_768;
+
+  private final NodeContext context;
+  private final LockTable locks = new LockTable();
+  private final CommitLog commits;
+  private final InDoubtRecovery recovery;
+  private final Map<TransactionKey, OpenTransaction> transactions = new LinkedHashMap<>();
+
+  public PrimaryTerm(NodeContext context, Topology topology, Network network) {
+    this.context = context;
+    this.commits = new CommitLog(context, locks);
+    this.recovery = new InDoubtRecovery(context, topology, network, commits);
+  }
+
+  public void handle(Call call, Request.ForPrimary request) {
+    switch (request) {
+      case Request.Execute execute -> execute(call, execute);
+      case Request.Commit commit -> commit(call, commit);
+      case Request.Resolve resolve -> commits.resolve(resolve.commitId(), resolve.commitPosition());
+      case Request.Inquire inquire -> commits.inquire(call, inquire);
+      case Request.Rollback rollback -> {
+        OpenTransaction transaction = find(call, rollback.owner());
+        if (transaction != null) {
+          abort(
+              transaction,
+              new Reply.Failed(ClusterError.INTERRUPTED, "Query execution was interrupted"));
+        }
+      }
+      case Request.DeadlockProbe probe -> {
+        OpenTransaction holder = find(call, probe.holder());
+        if (holder != null && holder.running != null) {
+          holder.running.sendProbe(probe.initiator(), probe.hopCount());
+        }
+      }
+    }
+  }
+
+  private void execute(Call call, Request.Execute request) {
+    OpenTransaction transaction = find(call, request.owner());
+    if (transaction == null) {
+      if (!request.opens()) {
+        failAsLost(call);
+        return;
+      }
+      if (transactions.size() >= MAX_OPEN_TRANSACTIONS) {
+        call.fail(
+            ClusterError.OVERLOADED,
+            "Refused: shard "
+                + context.spec().shard()
+                + " has "
+                + MAX_OPEN_TRANSACTIONS
+                + " open transactions");
+        return;
+      }
+      transaction =
+          new OpenTransaction(
+              call.connection(),
+              request.owner(),
+              request.snapshot(),
+              context.log().getCommitted().position());
+      transactions.put(new TransactionKey(call.connection(), request.owner()), transaction);
+    }
+    new BatchRun(context, this, transaction, call, request).start();
+  }
+
+  private void commit(Call call, Request.Commit request) {
+    OpenTransaction transaction = find(call, request.owner());
+    if (transaction != null) {
+      transaction.discardWritesFrom(request.firstDiscardedBatch());
+      commit(call, transaction, request.commitId(), request.participants(), new byte[0]);
+    } else if (commits.hasRecord(request.commitId())) {
+      commits.replyWithOutcome(call, request.commitId());
+    } else {
+      failAsLost(call);
+    }
+  }
+
+  void commit(
+      Call call,
+      OpenTransaction transaction,
+      TransactionId commitId,
+      List<Integer> participants,
+      byte[] output) {
+    remove(transaction);
+    commits.commit(call, transaction, commitId, participants, output);
+  }
+
+  /** Ends {@code transaction}, and answers its running batch, if any, with {@code reply}. */
+  void abort(OpenTransaction transaction, Reply reply) {
+    if (transaction.running != null) {
+      transaction.running.finish(reply);
+    }
+    close(transaction);
+  }
+
+  void close(OpenTransaction transaction) {
+    remove(transaction);
+    locks.releaseAll(transaction.owner);
+  }
+
+  public void onApplied() {
+    commits.onApplied();
+  }
+
+  public void onConnectionClosed(Connection connection) {
+    abortAll(
+        transaction -> transaction.connection.equals(connection), new Reply.Unavailable(false));
+  }
+
+  public void onDeposed() {
+    abortAll(_ -> true, new Reply.Unavailable(false));
+    commits.onDeposed();
+    recovery.stop();
+  }
+
+  /** Runs periodic work. No shard has anything in doubt at or below {@code resolvedEverywhere}. */
+  public void runMaintenance(long resolvedEverywhere) {
+    recovery.inquireOverdue();
+    commits.raiseHorizon(resolvedEverywhere);
+    long openBytes =
+        transactions.values().stream().mapToLong(OpenTransaction::getMemoryBytes).sum();
+    if (openBytes > 2 * context.limits().maxTransactionBytes()) {
+      abort(
+          Collections.max(
+              transactions.values(), Comparator.comparingLong(OpenTransaction::getMemoryBytes)),
+          new Reply.Failed(
+              ClusterError.OVERLOADED,
+              "Rolled back: open transactions exceed the memory of shard "
+                  + context.spec().shard()));
+    }
+  }
+
+  /**
+   * Returns the lowest snapshot of an open transaction that is at or above {@code lowestPosition}.
+   */
+  public long findOldestSnapshot(long lowestPosition) {
+    return transactions.values().stream()
+        .mapToLong(transaction -> transaction.snapshot)
+        .filter(snapshot -> snapshot >= lowestPosition)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  public int getOpenTransactionCount() {
+    return transactions.size();
+  }
+
+  public int getLockCount() {
+    return locks.getCount();
+  }
+
+  LockTable getLocks() {
+    return locks;
+  }
+
+  CommitLog getCommits() {
+    return commits;
+  }
+
+  private void abortAll(Predicate<OpenTransaction> filter, Reply reply) {
+    transactions.values().stream()
+        .filter(filter)
+        .toList()
+        .forEach(transaction -> abort(transaction, reply));
+  }
+
+  private @Nullable OpenTransaction find(Call call, TransactionId owner) {
+    return transactions.get(new TransactionKey(call.connection(), owner));
+  }
+
+  private void remove(OpenTransaction transaction) {
+    transactions.remove(new TransactionKey(transaction.connection, transaction.owner.id));
+  }
+
+  private void failAsLost(Call call) {
+    call.fail(
+        ClusterError.CONFLICT,
+        "Rolled back: shard "
+            + context.spec().shard()
+            + " lost the transaction's locks in a failover, a disconnection or a memory shortage; try restarting transaction");
+  }
+}

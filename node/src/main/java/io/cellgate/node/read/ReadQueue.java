@@ -1,0 +1,89 @@
+package io.cellgate.node.read;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.cellgate.core.error.ClusterError;
+import io.cellgate.node.service.Call;
+import io.cellgate.node.service.NodeContext;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * Runs reads in short time slices, so that appends, applies and commits get the event loop in
+ * between. First pages outrank the later pages of scans. Under overload it refuses the excess.
+ */
+final class ReadQueue {
+  private static final long SLICE_NANOS = MILLISECONDS.toNanos(1);
+  private static final int MAX_READS_PER_SLICE = 512;
+  private static final int MAX_QUEUED_READS = 65_536;
+
+  /** A queue that has not been empty for this long is overloaded, not absorbing a burst. */
+  private static final long BURST_NANOS = MILLISECONDS.toNanos(500);
+
+  private static final long OVERLOADED_MAX_DELAY_NANOS = MILLISECONDS.toNanos(20);
+
+  private record Task(Call call, Runnable work, long enqueueNanoTime) {}
+
+  private final NodeContext context;
+  private final Deque<Task> firstPages = new ArrayDeque<>();
+  private final Deque<Task> laterPages = new ArrayDeque<>();
+  private final LongAdder overloadRefusals;
+  private boolean scheduled;
+  private long busySinceNanoTime;
+
+  ReadQueue(NodeContext context) {
+    this.context = context;
+    this.overloadRefusals = context.counters().getCounter("node_reads_refused_overloaded_total");
+  }
+
+  void submit(Call call, boolean laterPage, Runnable work) {
+    if (firstPages.size() + laterPages.size() >= MAX_QUEUED_READS) {
+      refuse(call);
+      return;
+    }
+    long now = context.loop().nanoTime();
+    if (firstPages.isEmpty()) {
+      busySinceNanoTime = now;
+    }
+    (laterPage ? laterPages : firstPages).addLast(new Task(call, work, now));
+    schedule();
+  }
+
+  void refuse(Call call) {
+    overloadRefusals.increment();
+    call.fail(ClusterError.OVERLOADED, "Refused: copy " + context.spec().id() + " is overloaded");
+  }
+
+  private void schedule() {
+    if (!scheduled) {
+      scheduled = true;
+      context.loop().execute(this::runSlice);
+    }
+  }
+
+  private void runSlice() {
+    long start = context.loop().nanoTime();
+    long now = start;
+    for (int count = 0;
+        count < MAX_READS_PER_SLICE && now - start < SLICE_NANOS && !firstPages.isEmpty();
+        count++) {
+      Task task = firstPages.removeFirst();
+      if (now - busySinceNanoTime > BURST_NANOS
+          && now - task.enqueueNanoTime() > OVERLOADED_MAX_DELAY_NANOS) {
+        refuse(task.call());
+      } else {
+        task.work().run();
+      }
+      now = context.loop().nanoTime();
+    }
+    // One page per slice, whatever the load, so that a scan that has begun is never starved.
+    if (!laterPages.isEmpty()) {
+      laterPages.removeFirst().work().run();
+    }
+    scheduled = false;
+    if (!firstPages.isEmpty() || !laterPages.isEmpty()) {
+      schedule();
+    }
+  }
+}

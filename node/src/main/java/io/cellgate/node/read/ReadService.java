@@ -1,0 +1,249 @@
+package io.cellgate.node.read;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.core.shard.Cluster;
+import io.cellgate.core.shard.KeyValueReader;
+import io.cellgate.core.shard.ShardRequest;
+import io.cellgate.node.service.Call;
+import io.cellgate.node.service.NodeContext;
+import io.cellgate.node.state.FreshnessProofs;
+import io.cellgate.node.state.ShardState;
+import io.cellgate.node.state.Suspension;
+import io.cellgate.storage.FrozenView;
+import io.cellgate.transport.protocol.Reply;
+import io.cellgate.transport.protocol.Request;
+import io.cellgate.transport.protocol.Request.Pin;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * Serves requests pinned to a cut. Whatever a router believes, a copy answers at cut C only if
+ *
+ * <ol>
+ *   <li>C is at most its closed position, and within its history;
+ *   <li>it holds a young enough freshness proof whose floor is at most C;
+ *   <li>no key that the program reads is in doubt at or below C.
+ * </ol>
+ *
+ * <p>The checks and the program run in one event loop task, so no apply falls between them.
+ */
+public final class ReadService {
+  /** Monotonic clocks may differ in rate by one part in this many. */
+  private static final int CLOCK_DRIFT_DIVISOR = 50;
+
+  /** Added to a refused cut's floor, which keeps rising while the router retries. */
+  private static final long RETRY_HEADROOM_NANOS = MILLISECONDS.toNanos(250);
+
+  /** A pinned request. While it waits it holds no thread, only entries in the two sets. */
+  private static final class PendingRead {
+    final Call call;
+    final Request.Pinned request;
+    final long arrivalNanoTime;
+    final long sequence;
+    long awaitedPosition;
+    Cancellable intentWait = Cancellable.NONE;
+
+    PendingRead(Call call, Request.Pinned request, long arrivalNanoTime, long sequence) {
+      this.call = call;
+      this.request = request;
+      this.arrivalNanoTime = arrivalNanoTime;
+      this.sequence = sequence;
+    }
+  }
+
+  private final NodeContext context;
+  private final ShardState state;
+  private final ReadQueue queue;
+  private final FrozenCuts frozenCuts;
+  private final NavigableSet<PendingRead> waiting =
+      new TreeSet<>(
+          Comparator.<PendingRead>comparingLong(read -> read.awaitedPosition)
+              .thenComparingLong(read -> read.sequence));
+  private final LongAdder readsServed;
+  private final LongAdder readsWaited;
+  private final LongAdder freshnessRefusals;
+  private long lastSequence;
+
+  public ReadService(NodeContext context) {
+    this.context = context;
+    this.state = context.state();
+    this.queue = new ReadQueue(context);
+    this.frozenCuts = new FrozenCuts(context);
+    this.readsServed = context.counters().getCounter("node_reads_served_total");
+    this.readsWaited = context.counters().getCounter("node_reads_waited_total");
+    this.freshnessRefusals = context.counters().getCounter("node_reads_refused_not_fresh_total");
+  }
+
+  public void submit(Call call, Request.Pinned request) {
+    enqueue(new PendingRead(call, request, context.loop().nanoTime(), ++lastSequence));
+  }
+
+  public void submit(Call call, Request.ReadFrozen request) {
+    queue.submit(
+        call,
+        true,
+        () -> {
+          FrozenView view = frozenCuts.find(request.frozenId());
+          if (view == null) {
+            call.fail(
+                ClusterError.FROZEN_CUT_UNAVAILABLE,
+                "Copy " + context.spec().id() + " no longer holds the frozen cut");
+          } else {
+            runProgram(call, request.work(), view);
+          }
+        });
+  }
+
+  public void renew(Request.RenewFrozen request) {
+    frozenCuts.renew(request.frozenId(), request.leaseNanos());
+  }
+
+  /** Returns whether this copy is verified and holds a proof that is within the 5 s bound. */
+  public boolean isReadable() {
+    long ageNanos = state.getProofs().getAgeNanos(context.loop().nanoTime());
+    return context.log().isVerified()
+        && ageNanos != FreshnessProofs.NO_PROOF
+        && ageNanos <= removeDrift(Cluster.MAX_STALENESS_NANOS);
+  }
+
+  /** Resumes the requests that waited for the closed position or for a newer proof. */
+  public void onProgress() {
+    while (!waiting.isEmpty() && waiting.first().awaitedPosition <= state.getClosedPosition()) {
+      enqueue(waiting.removeFirst());
+    }
+  }
+
+  /** Refuses the requests whose deadline has passed, and releases expired frozen cuts. */
+  public void expire() {
+    frozenCuts.releaseExpired();
+    long now = context.loop().nanoTime();
+    boolean readable = isReadable();
+    for (Iterator<PendingRead> reads = waiting.iterator(); reads.hasNext(); ) {
+      PendingRead read = reads.next();
+      if (!readable || now - read.arrivalNanoTime >= read.request.pin().waitNanos()) {
+        reads.remove();
+        read.intentWait.cancel();
+        refuse(
+            read,
+            read.awaitedPosition == Long.MAX_VALUE
+                ? "holds a row of the read in an undecided transaction"
+                : "did not reach the requested position in time");
+      }
+    }
+  }
+
+  public int getWaitingCount() {
+    return waiting.size();
+  }
+
+  public int getFrozenCutCount() {
+    return frozenCuts.getCount();
+  }
+
+  private void enqueue(PendingRead read) {
+    boolean laterPage =
+        read.request instanceof Request.Read(Pin _, ShardRequest work)
+            && work.continuation() != null;
+    queue.submit(read.call, laterPage, () -> serve(read));
+  }
+
+  private void serve(PendingRead read) {
+    long position = read.request.pin().position();
+    if (!isReadable()) {
+      refuse(read, "has not proved within 5 s that it is current");
+      return;
+    }
+    long requiredPosition = findRequiredPosition(read);
+    if (position > state.getClosedPosition() || requiredPosition == FreshnessProofs.NO_PROOF) {
+      long awaitedPosition = Math.max(position, state.getClosedPosition() + 1);
+      context.log().requestEntryAbove(awaitedPosition - 1);
+      park(read, awaitedPosition);
+    } else if (position < requiredPosition) {
+      long suggestion =
+          Math.min(state.getResolvedPosition(), requiredPosition + RETRY_HEADROOM_NANOS);
+      read.call.reply(new Reply.TooOld(Math.max(requiredPosition, suggestion)));
+    } else {
+      try {
+        execute(read.call, read.request);
+      } catch (Suspension.OnIntent suspension) {
+        if (park(read, Long.MAX_VALUE)) {
+          read.intentWait =
+              suspension
+                  .getIntent()
+                  .addWaiter(() -> {
+                    waiting.remove(read);
+                    enqueue(read);
+                  });
+        }
+      }
+    }
+  }
+
+  /** Returns the lowest cut that {@code read} may use, or NO_PROOF if it needs a newer proof. */
+  private long findRequiredPosition(PendingRead read) {
+    long historyFloor = state.getVersions().getFloorPosition();
+    long maxStalenessNanos = read.request.pin().maxStalenessNanos();
+    if (maxStalenessNanos == Pin.UNCHECKED) {
+      return historyFloor;
+    }
+    // A tighter bound counts from arrival, so that waiting for a newer proof can satisfy it.
+    long now = context.loop().nanoTime();
+    long maxAgeNanos =
+        Math.min(
+            removeDrift(Cluster.MAX_STALENESS_NANOS),
+            now - read.arrivalNanoTime + removeDrift(maxStalenessNanos));
+    long proofFloor = state.getProofs().findFloor(now - maxAgeNanos);
+    return proofFloor == FreshnessProofs.NO_PROOF ? proofFloor : Math.max(proofFloor, historyFloor);
+  }
+
+  private void execute(Call call, Request.Pinned request) {
+    long position = request.pin().position();
+    switch (request) {
+      case Request.Read read -> runProgram(call, read.work(), new CutReader(state, position));
+      case Request.GetLogIndex _ ->
+          call.reply(new Reply.Reached(state.getVersions().findLogIndex(position)));
+      case Request.Freeze freeze -> {
+        if (position > state.getResolvedPosition()) {
+          throw new Suspension.OnIntent(state.getPrepared().iterator().next().intent());
+        }
+        if (frozenCuts.tryFreeze(freeze)) {
+          call.reply(new Reply.Reached(state.getVersions().findLogIndex(position)));
+        } else {
+          call.fail(
+              ClusterError.OVERLOADED,
+              "Refused: copy " + context.spec().id() + " holds too many long snapshots");
+        }
+      }
+    }
+  }
+
+  private void runProgram(Call call, ShardRequest work, KeyValueReader reader) {
+    call.reply(context.programs().run(work, new ReadOnlyView(reader)));
+    readsServed.increment();
+  }
+
+  private boolean park(PendingRead read, long awaitedPosition) {
+    if (waiting.size() >= context.limits().maxWaitingReads()) {
+      queue.refuse(read.call);
+      return false;
+    }
+    readsWaited.increment();
+    read.awaitedPosition = awaitedPosition;
+    return waiting.add(read);
+  }
+
+  private void refuse(PendingRead read, String cause) {
+    freshnessRefusals.increment();
+    read.call.fail(ClusterError.NOT_FRESH, "Refused: copy " + context.spec().id() + " " + cause);
+  }
+
+  private static long removeDrift(long nanos) {
+    return nanos - nanos / CLOCK_DRIFT_DIVISOR;
+  }
+}

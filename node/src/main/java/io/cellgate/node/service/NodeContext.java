@@ -1,0 +1,20 @@
+package io.cellgate.node.service;
+
+import io.cellgate.core.position.PositionClock;
+import io.cellgate.core.runtime.Counters;
+import io.cellgate.core.runtime.EventLoop;
+import io.cellgate.core.topology.NodeSpec;
+import io.cellgate.node.NodeLimits;
+import io.cellgate.node.state.ShardState;
+import io.cellgate.replication.ReplicatedLog;
+
+/** What the services of one node share. */
+public record NodeContext(
+    NodeSpec spec,
+    EventLoop loop,
+    PositionClock clock,
+    ReplicatedLog log,
+    ShardState state,
+    ProgramRunner programs,
+    NodeLimits limits,
+    Counters counters) {}

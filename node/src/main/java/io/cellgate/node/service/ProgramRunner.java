@@ -1,0 +1,67 @@
+package io.cellgate.node.service;
+
+import io.cellgate.core.codec.ByteKey;
+import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.shard.Page;
+import io.cellgate.core.shard.ShardProgram;
+import io.cellgate.core.shard.ShardRequest;
+import io.cellgate.core.shard.ShardView;
+import io.cellgate.node.state.Suspension;
+import io.cellgate.storage.EngineCorruptedException;
+import io.cellgate.transport.protocol.Reply;
+import java.util.LinkedHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decodes, caches and runs shard programs. A faulty program fails its request, not the node. */
+public final class ProgramRunner {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ProgramRunner.class);
+  private static final int MAX_CACHED_PROGRAMS = 1024;
+  private static final int MAX_CACHED_PROGRAM_BYTES = 8 << 10;
+
+  private final ShardProgram.Decoder decoder;
+  private final LinkedHashMap<ByteKey, ShardProgram> programs =
+      new LinkedHashMap<>(64, 0.75f, true);
+
+  public ProgramRunner(ShardProgram.Decoder decoder) {
+    this.decoder = decoder;
+  }
+
+  /** Returns {@link Reply.Rows} or {@link Reply.Failed}, or throws {@link Suspension}. */
+  public Reply run(ShardRequest work, ShardView view) {
+    try {
+      ByteWriter output = new ByteWriter(256);
+      byte[] continuation =
+          getProgram(work.program()).execute(view, work.arguments(), work.continuation(), output);
+      return new Reply.Rows(new Page(output.toByteArray(), continuation));
+    } catch (DatabaseException e) {
+      return new Reply.Failed(e);
+    } catch (Suspension | EngineCorruptedException e) {
+      throw e;
+    } catch (RuntimeException e) {
+      LOGGER.error("A shard program failed", e);
+      return new Reply.Failed(
+          ClusterError.INTERNAL, "Internal error on shard " + work.shard() + ": " + e);
+    }
+  }
+
+  private ShardProgram getProgram(byte[] encoded) {
+    if (encoded.length > MAX_CACHED_PROGRAM_BYTES) {
+      return decoder.decode(encoded);
+    }
+    ShardProgram program =
+        programs.computeIfAbsent(new ByteKey(encoded), key -> decoder.decode(key.bytes()));
+    if (programs.size() > MAX_CACHED_PROGRAMS) {
+      programs.pollFirstEntry();
+    }
+    return program;
+  }
+
+  /** Returns the error of a failed {@link ShardView#requireValue}. */
+  public static DatabaseException createGuardError() {
+    return ClusterError.SCHEMA_CHANGED.toException(
+        "Table definition has changed, please retry transaction");
+  }
+}

@@ -1,0 +1,118 @@
+package io.cellgate.node.state;
+
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.shard.KeyRange;
+import io.cellgate.storage.Write;
+import io.cellgate.transport.protocol.TransactionId;
+import java.util.List;
+
+/**
+ * The payload of a log entry. The primary makes every decision before it appends, so applying a
+ * command never fails. The tag is also the stored format's version: a new layout takes a new tag.
+ */
+public sealed interface Command {
+  void writeTo(ByteWriter writer);
+
+  default byte[] encode() {
+    ByteWriter writer = new ByteWriter();
+    writeTo(writer);
+    return writer.toByteArray();
+  }
+
+  static Command readFrom(ByteReader reader) {
+    int tag = reader.readByte();
+    return switch (tag) {
+      case Commit.TAG ->
+          new Commit(TransactionId.readFrom(reader), WriteSet.readFrom(reader), reader.readBytes());
+      case Prepare.TAG ->
+          new Prepare(
+              TransactionId.readFrom(reader),
+              WriteSet.readFrom(reader),
+              reader.readList(ByteReader::readBytes),
+              reader.readList(ByteReader::readVarInt));
+      case Resolve.TAG -> new Resolve(TransactionId.readFrom(reader), reader.readLong());
+      case Fence.TAG -> new Fence(TransactionId.readFrom(reader));
+      case Horizon.TAG -> new Horizon(reader.readLong());
+      default ->
+          throw new IllegalStateException("log command tag " + tag + " is from a newer release");
+    };
+  }
+
+  /** What a transaction changes on one shard, with at most one write per key. */
+  record WriteSet(List<Write> writes, List<KeyRange> discardedRanges) {
+    void writeTo(ByteWriter writer) {
+      writer.writeList(writes, Write::writeTo).writeList(discardedRanges, KeyRange::writeTo);
+    }
+
+    static WriteSet readFrom(ByteReader reader) {
+      return new WriteSet(reader.readList(Write::readFrom), reader.readList(KeyRange::readFrom));
+    }
+  }
+
+  /**
+   * A single-shard transaction.
+   *
+   * @param output lets the next primary give the result to a router that lost the reply
+   */
+  record Commit(TransactionId id, WriteSet writeSet, byte[] output) implements Command {
+    static final int TAG = 1;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      id.writeTo(writer.writeByte(TAG));
+      writeSet.writeTo(writer);
+      writer.writeBytes(output);
+    }
+  }
+
+  /**
+   * This shard's vote to commit.
+   *
+   * @param lockedKeys the keys that are locked but not written
+   */
+  record Prepare(
+      TransactionId id, WriteSet writeSet, List<byte[]> lockedKeys, List<Integer> participants)
+      implements Command {
+    static final int TAG = 2;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      id.writeTo(writer.writeByte(TAG));
+      writeSet.writeTo(writer);
+      writer.writeList(lockedKeys, (key, output) -> output.writeBytes(key));
+      writer.writeList(participants, (shard, output) -> output.writeVarInt(shard));
+    }
+  }
+
+  /** Ends a PREPARE, at {@code commitPosition} or with {@link Request.Resolve#ABORTED}. */
+  record Resolve(TransactionId id, long commitPosition) implements Command {
+    static final int TAG = 3;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      id.writeTo(writer.writeByte(TAG));
+      writer.writeLong(commitPosition);
+    }
+  }
+
+  /** Makes a later commit or PREPARE of {@code id} impossible. */
+  record Fence(TransactionId id) implements Command {
+    static final int TAG = 4;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      id.writeTo(writer.writeByte(TAG));
+    }
+  }
+
+  /** Forgets the outcomes below {@code position}, and rejects all ids below it from now on. */
+  record Horizon(long position) implements Command {
+    static final int TAG = 5;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TAG).writeLong(position);
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package io.cellgate.node.state;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.cellgate.core.shard.Cluster;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * A copy's recent freshness proofs. Each says: every write acknowledged before {@code nanoTime} is
+ * in any cut at or above {@code floor}, or is still in doubt here at or below that floor.
+ */
+public final class FreshnessProofs {
+  public static final long NO_PROOF = -1;
+
+  /** Proofs closer than this are merged, which bounds their number. */
+  private static final long RESOLUTION_NANOS = MILLISECONDS.toNanos(10);
+
+  private static final class Proof {
+    final long nanoTime;
+    final long index;
+    long floor;
+
+    Proof(long nanoTime, long index) {
+      this.nanoTime = nanoTime;
+      this.index = index;
+    }
+  }
+
+  private final Deque<Proof> unapplied = new ArrayDeque<>();
+
+  /** Both {@code nanoTime} and {@code floor} ascend. */
+  private final Deque<Proof> applied = new ArrayDeque<>();
+
+  private long highestWritePosition;
+
+  /** Records that the committed entry {@code index} was created after {@code nanoTime}. */
+  public void add(long nanoTime, long index) {
+    append(unapplied, new Proof(nanoTime, index));
+  }
+
+  /** Makes the proofs up to {@code appliedIndex} usable. */
+  public void advanceTo(long appliedIndex) {
+    while (!unapplied.isEmpty() && unapplied.getFirst().index <= appliedIndex) {
+      Proof proof = unapplied.removeFirst();
+      proof.floor = highestWritePosition;
+      append(applied, proof);
+    }
+  }
+
+  /** Drops the floors, which a state transfer may have skipped a RESOLVE for. */
+  void clearApplied() {
+    applied.clear();
+  }
+
+  /** Records an applied commit or PREPARE entry. */
+  void recordWrite(long position) {
+    highestWritePosition = Math.max(highestWritePosition, position);
+  }
+
+  /** Raises every floor that covers the PREPARE: a cut must now cover its commit position. */
+  void recordResolvedCommit(long preparePosition, long commitPosition) {
+    recordWrite(commitPosition);
+    for (Proof proof : applied.reversed()) {
+      if (proof.floor < preparePosition) {
+        break;
+      }
+      proof.floor = Math.max(proof.floor, commitPosition);
+    }
+  }
+
+  /**
+   * Returns the lowest floor of a proof made at or after {@code nanoTime}, or {@link #NO_PROOF}.
+   */
+  public long findFloor(long nanoTime) {
+    for (Proof proof : applied) {
+      if (proof.nanoTime - nanoTime >= 0) {
+        return proof.floor;
+      }
+    }
+    return NO_PROOF;
+  }
+
+  /** Returns the age of the newest usable proof, or {@link #NO_PROOF}. */
+  public long getAgeNanos(long nowNanoTime) {
+    return applied.isEmpty() ? NO_PROOF : nowNanoTime - applied.getLast().nanoTime;
+  }
+
+  private static void append(Deque<Proof> proofs, Proof proof) {
+    Proof last = proofs.pollLast();
+    if (last != null
+        && (proofs.isEmpty() || last.nanoTime - proofs.getLast().nanoTime >= RESOLUTION_NANOS)) {
+      proofs.addLast(last);
+    }
+    proofs.addLast(proof);
+    while (proof.nanoTime - proofs.getFirst().nanoTime > Cluster.MAX_STALENESS_NANOS) {
+      proofs.removeFirst();
+    }
+  }
+}

@@ -1,0 +1,58 @@
+package io.cellgate.node.state;
+
+import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.storage.Write;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** The writes of one log entry that readers cannot see yet, and the requests that wait for them. */
+public final class Intent {
+  public static final long UNDECIDED = 0;
+
+  private final List<Write> writes;
+  private final long position;
+  private final long commitPosition;
+  private final long dependencyIndex;
+  private final Set<Runnable> waiters = new LinkedHashSet<>();
+
+  /**
+   * Creates an intent.
+   *
+   * @param position of the commit or PREPARE entry; reads below it are not affected
+   * @param commitPosition {@link #UNDECIDED} for a PREPARE
+   * @param dependencyIndex the entry that must commit before these values may leave the node
+   */
+  public Intent(List<Write> writes, long position, long commitPosition, long dependencyIndex) {
+    this.writes = writes;
+    this.position = position;
+    this.commitPosition = commitPosition;
+    this.dependencyIndex = dependencyIndex;
+  }
+
+  List<Write> getWrites() {
+    return writes;
+  }
+
+  public long getPosition() {
+    return position;
+  }
+
+  public long getCommitPosition() {
+    return commitPosition;
+  }
+
+  public long getDependencyIndex() {
+    return dependencyIndex;
+  }
+
+  /** Runs {@code waiter} when this intent is removed. It must only schedule work. */
+  public Cancellable addWaiter(Runnable waiter) {
+    waiters.add(waiter);
+    return () -> waiters.remove(waiter);
+  }
+
+  void notifyWaiters() {
+    List.copyOf(waiters).forEach(Runnable::run);
+  }
+}

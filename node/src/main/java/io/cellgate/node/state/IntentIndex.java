@@ -1,0 +1,105 @@
+package io.cellgate.node.state;
+
+import io.cellgate.core.shard.Cursor;
+import io.cellgate.core.shard.KeyRange;
+import io.cellgate.storage.Write;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Intents by key, so that an undecided write blocks its own rows and not its shard. */
+public final class IntentIndex {
+  /** One key's write within an intent. */
+  public record Entry(Intent intent, Write write) {}
+
+  /** In log order within a key, so the first entry has the lowest position. */
+  private final NavigableMap<byte[], Deque<Entry>> entriesByKey = new TreeMap<>(KeyRange.KEY_ORDER);
+
+  public void add(Intent intent) {
+    for (Write write : intent.getWrites()) {
+      entriesByKey
+          .computeIfAbsent(write.key(), _ -> new ArrayDeque<>(1))
+          .addLast(new Entry(intent, write));
+    }
+  }
+
+  /** Removes {@code intent}, which is the oldest on each of its keys, and notifies its waiters. */
+  public void remove(Intent intent) {
+    for (Write write : intent.getWrites()) {
+      entriesByKey.computeIfPresent(
+          write.key(),
+          (_, entries) -> {
+            entries.removeFirst();
+            return entries.isEmpty() ? null : entries;
+          });
+    }
+    intent.notifyWaiters();
+  }
+
+  /** Returns an intent on {@code key} at or below {@code position}, or null. */
+  public @Nullable Intent findBlocking(byte[] key, long position) {
+    Deque<Entry> entries = entriesByKey.get(key);
+    return entries != null && entries.getFirst().intent().getPosition() <= position
+        ? entries.getFirst().intent()
+        : null;
+  }
+
+  /** Returns the first entry at or below {@code position} that a scan of {@code range} meets. */
+  private @Nullable Entry findBlocking(KeyRange range, boolean descending, long position) {
+    for (Deque<Entry> entries : range.selectFrom(entriesByKey, descending).values()) {
+      if (entries.getFirst().intent().getPosition() <= position) {
+        return entries.getFirst();
+      }
+    }
+    return null;
+  }
+
+  /** Throws {@link Suspension} if {@code key} has an intent at or below {@code position}. */
+  public void check(byte[] key, long position) {
+    Intent intent = findBlocking(key, position);
+    if (intent != null) {
+      throw new Suspension.OnIntent(intent);
+    }
+  }
+
+  /** Throws {@link Suspension} if {@code range} has an intent at or below {@code position}. */
+  public void check(KeyRange range, long position) {
+    Entry blocking = findBlocking(range, false, position);
+    if (blocking != null) {
+      throw new Suspension.OnIntent(blocking.intent());
+    }
+  }
+
+  /** Returns {@code cursor}, made to throw {@link Suspension} once it reaches such an intent. */
+  public Cursor guard(Cursor cursor, KeyRange range, boolean descending, long position) {
+    Entry blocking = findBlocking(range, descending, position);
+    if (blocking == null) {
+      return cursor;
+    }
+    return new ForwardingCursor(cursor) {
+      @Override
+      public boolean advance() {
+        if (!super.advance()
+            || range.getPartThrough(getKey(), descending).contains(blocking.write().key())) {
+          throw new Suspension.OnIntent(blocking.intent());
+        }
+        return true;
+      }
+    };
+  }
+
+  /** Returns the newest write to {@code key} whose commit position is known, or null. */
+  public @Nullable Entry findNewestDecided(byte[] key) {
+    Deque<Entry> entries = entriesByKey.get(key);
+    if (entries != null) {
+      for (Entry entry : entries.reversed()) {
+        if (entry.intent().getCommitPosition() != Intent.UNDECIDED) {
+          return entry;
+        }
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,46 @@
+package io.cellgate.node.state;
+
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.shard.Cursor;
+import io.cellgate.core.shard.KeyRange;
+import io.cellgate.core.shard.KeyValueReader;
+import io.cellgate.transport.protocol.TransactionId;
+import java.util.function.BiConsumer;
+
+/** The node's own keys in the engine: 0xFF, a tag, and for some a transaction id. */
+enum MetadataKey {
+  /** The last entry that the engine reflects. */
+  STORED_ENTRY('E'),
+  HORIZON('H'),
+  OUTCOME('O'),
+  PREPARE('P');
+
+  private final byte tag;
+
+  MetadataKey(char tag) {
+    this.tag = (byte) tag;
+  }
+
+  byte[] getKey() {
+    return new byte[] {(byte) 0xFF, tag};
+  }
+
+  byte[] getKey(TransactionId id) {
+    ByteWriter writer = new ByteWriter().writeRaw(getKey());
+    id.writeTo(writer);
+    return writer.toByteArray();
+  }
+
+  /** Passes the id and the value of each key with this tag to {@code action}. */
+  void forEachEntry(KeyValueReader reader, BiConsumer<TransactionId, ByteReader> action) {
+    byte[] prefix = getKey();
+    try (Cursor cursor = reader.scan(KeyRange.ofPrefix(prefix), false)) {
+      while (cursor.advance()) {
+        ByteReader key = new ByteReader(cursor.getKey());
+        key.skip(prefix.length);
+        action.accept(TransactionId.readFrom(key), new ByteReader(cursor.getValue()));
+      }
+    }
+  }
+}

@@ -1,0 +1,188 @@
+package io.cellgate.node.state;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.shard.KeyRange;
+import io.cellgate.core.shard.KeyValueReader;
+import io.cellgate.replication.EntryId;
+import io.cellgate.replication.LogEntry;
+import io.cellgate.storage.Engine;
+import io.cellgate.storage.Version;
+import io.cellgate.storage.VersionStore;
+import io.cellgate.storage.Write;
+import io.cellgate.transport.protocol.Reply.Outcome;
+import io.cellgate.transport.protocol.Request;
+import io.cellgate.transport.protocol.TransactionId;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The replicated state machine: what the committed log entries of a shard add up to. */
+public final class ShardState {
+  /** A committed PREPARE that has no RESOLVE yet. */
+  public record Prepared(Command.Prepare command, Intent intent) {}
+
+  private final Engine engine;
+  private final IntentIndex inDoubt = new IntentIndex();
+
+  /** In ascending position. */
+  private final LinkedHashMap<TransactionId, Prepared> prepared = new LinkedHashMap<>();
+
+  private final FreshnessProofs proofs = new FreshnessProofs();
+  private VersionStore versions;
+  private OutcomeTable outcomes;
+  private EntryId applied;
+
+  public ShardState(Engine engine) {
+    this.engine = engine;
+    load();
+  }
+
+  /** Discards the state in memory and starts again from what the engine holds. */
+  public void load() {
+    prepared.values().forEach(transaction -> inDoubt.remove(transaction.intent()));
+    prepared.clear();
+    proofs.clearApplied();
+    applied = readStoredEntry(engine);
+    versions = new VersionStore(engine, applied.index(), applied.position());
+    outcomes = new OutcomeTable(engine, applied.position());
+    proofs.recordWrite(applied.position());
+    NavigableMap<Long, Command.Prepare> stored = new TreeMap<>();
+    MetadataKey.PREPARE.forEachEntry(
+        engine,
+        (_, value) -> stored.put(value.readLong(), (Command.Prepare) Command.readFrom(value)));
+    stored.forEach(this::addPrepared);
+  }
+
+  /** Returns the last entry that {@code engine} reflects. */
+  public static EntryId readStoredEntry(KeyValueReader engine) {
+    byte[] value = engine.get(MetadataKey.STORED_ENTRY.getKey());
+    return value == null ? EntryId.NONE : EntryId.readFrom(new ByteReader(value));
+  }
+
+  public void apply(LogEntry entry) {
+    List<Version> newVersions = new ArrayList<>(0);
+    List<Write> metadata = new ArrayList<>(0);
+    List<KeyRange> discardedRanges = new ArrayList<>(0);
+    var change =
+        new VersionStore.Change(
+            entry.term(), entry.index(), entry.position(), newVersions, metadata, discardedRanges);
+    if (entry.payload().length > 0) {
+      applyCommand(entry, change);
+    }
+    versions.add(change);
+    applied = entry.getId();
+    proofs.advanceTo(applied.index());
+  }
+
+  private void applyCommand(LogEntry entry, VersionStore.Change change) {
+    long position = entry.position();
+    switch (Command.readFrom(new ByteReader(entry.payload()))) {
+      case Command.Commit commit -> {
+        addWrites(change, commit.writeSet(), position, position);
+        outcomes.addSingleShard(commit.id(), position, commit.output());
+        proofs.recordWrite(position);
+      }
+      case Command.Prepare prepare -> {
+        addPrepared(position, prepare);
+        byte[] record =
+            new ByteWriter().writeLong(position).writeRaw(entry.payload()).toByteArray();
+        change.metadata().add(new Write(MetadataKey.PREPARE.getKey(prepare.id()), record));
+        proofs.recordWrite(position);
+      }
+      case Command.Resolve(TransactionId id, long commitPosition) -> {
+        Prepared transaction = requireNonNull(prepared.remove(id), "RESOLVE without PREPARE");
+        long preparePosition = transaction.intent().getPosition();
+        if (commitPosition != Request.Resolve.ABORTED) {
+          addWrites(change, transaction.command().writeSet(), commitPosition, preparePosition);
+          proofs.recordResolvedCommit(preparePosition, commitPosition);
+        }
+        change.metadata().add(new Write(MetadataKey.PREPARE.getKey(id), null));
+        change.metadata().add(outcomes.addLogged(id, commitPosition));
+        inDoubt.remove(transaction.intent());
+      }
+      case Command.Fence fence ->
+          change.metadata().add(outcomes.addLogged(fence.id(), Request.Resolve.ABORTED));
+      case Command.Horizon horizon ->
+          change.metadata().addAll(outcomes.raiseHorizon(horizon.position()));
+    }
+  }
+
+  private void addPrepared(long position, Command.Prepare prepare) {
+    Intent intent = new Intent(prepare.writeSet().writes(), position, Intent.UNDECIDED, 0);
+    inDoubt.add(intent);
+    prepared.put(prepare.id(), new Prepared(prepare, intent));
+  }
+
+  private static void addWrites(
+      VersionStore.Change change,
+      Command.WriteSet writeSet,
+      long commitPosition,
+      long localPosition) {
+    writeSet
+        .writes()
+        .forEach(write -> change.versions().add(new Version(write, commitPosition, localPosition)));
+    change.discardedRanges().addAll(writeSet.discardedRanges());
+  }
+
+  /** Moves some of the history at or below {@code position} to the engine; true if it moved any. */
+  public boolean evictThrough(long position) {
+    return versions.evictThrough(
+        position,
+        change -> {
+          ByteWriter value = new ByteWriter();
+          new EntryId(change.term(), change.index(), change.position()).writeTo(value);
+          return new Write(MetadataKey.STORED_ENTRY.getKey(), value.toByteArray());
+        });
+  }
+
+  /** Returns this shard's record of {@code id}, or null if it has none. */
+  public @Nullable Outcome findOutcome(TransactionId id) {
+    Prepared transaction = prepared.get(id);
+    return transaction == null
+        ? outcomes.find(id)
+        : new Outcome(Outcome.State.PREPARED, transaction.intent().getPosition());
+  }
+
+  public EntryId getApplied() {
+    return applied;
+  }
+
+  public long getClosedPosition() {
+    return applied.position();
+  }
+
+  /** Returns the highest cut in which nothing is in doubt on this shard. */
+  public long getResolvedPosition() {
+    return prepared.isEmpty()
+        ? applied.position()
+        : prepared.firstEntry().getValue().intent().getPosition() - 1;
+  }
+
+  /** Returns the in-doubt transactions, oldest first. */
+  public Collection<Prepared> getPrepared() {
+    return prepared.values();
+  }
+
+  public IntentIndex getInDoubt() {
+    return inDoubt;
+  }
+
+  public VersionStore getVersions() {
+    return versions;
+  }
+
+  public OutcomeTable getOutcomes() {
+    return outcomes;
+  }
+
+  public FreshnessProofs getProofs() {
+    return proofs;
+  }
+}

@@ -1,0 +1,160 @@
+package io.cellgate.node.state;
+
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.runtime.EventLoop;
+import io.cellgate.core.shard.Cursor;
+import io.cellgate.core.shard.KeyRange;
+import io.cellgate.replication.EntryId;
+import io.cellgate.replication.SnapshotStore;
+import io.cellgate.storage.Engine;
+import io.cellgate.storage.Write;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Sends the engine's whole state to a copy that is too far behind, and installs such a state. */
+public final class StateTransfer implements SnapshotStore {
+  private static final int CHUNK_BYTES = 256 << 10;
+  private static final byte[] END_OF_KEYS = {(byte) 0xFF, (byte) 0xFF};
+
+  private final EventLoop loop;
+  private final Engine engine;
+  private final ShardState state;
+  private final Runnable onReplaced;
+  private boolean installing;
+
+  public StateTransfer(EventLoop loop, Engine engine, ShardState state, Runnable onReplaced) {
+    this.loop = loop;
+    this.engine = engine;
+    this.state = state;
+    this.onReplaced = onReplaced;
+  }
+
+  /** Returns whether the state is about to be replaced, so that no entry may be applied. */
+  public boolean isInstalling() {
+    return installing;
+  }
+
+  @Override
+  public Source openSource() {
+    return new ImageSource(engine.createSnapshot());
+  }
+
+  @Override
+  public Sink openSink() {
+    return new ImageSink(engine.startImport());
+  }
+
+  /** Runs blocking steps one at a time, and defers cleanup until no step uses the resource. */
+  private class Steps {
+    private boolean running;
+    private @Nullable Runnable cleanup;
+
+    <T> void runStep(Callable<T> work, Consumer<T> callback) {
+      running = true;
+      loop.executeBlocking(
+          work,
+          result -> {
+            running = false;
+            if (cleanup == null) {
+              callback.accept(result);
+            } else {
+              cleanup.run();
+            }
+          });
+    }
+
+    void cleanUp(Runnable action) {
+      if (cleanup == null) {
+        cleanup = action;
+        if (!running) {
+          action.run();
+        }
+      }
+    }
+  }
+
+  private final class ImageSource extends Steps implements Source {
+    private final Engine.Snapshot snapshot;
+    private final EntryId lastEntry;
+    private byte[] nextKey = {};
+
+    ImageSource(Engine.Snapshot snapshot) {
+      this.snapshot = snapshot;
+      this.lastEntry = ShardState.readStoredEntry(snapshot);
+    }
+
+    @Override
+    public EntryId getLastEntry() {
+      return lastEntry;
+    }
+
+    @Override
+    public void readChunk(Consumer<byte[]> callback) {
+      runStep(this::scanChunk, callback);
+    }
+
+    private byte[] scanChunk() {
+      ByteWriter chunk = new ByteWriter();
+      try (Cursor cursor = snapshot.scan(new KeyRange(nextKey, END_OF_KEYS), false)) {
+        while (chunk.getSize() < CHUNK_BYTES && cursor.advance()) {
+          new Write(cursor.getKey(), cursor.getValue()).writeTo(chunk);
+          nextKey = KeyRange.getSuccessor(cursor.getKey());
+        }
+      }
+      return chunk.toByteArray();
+    }
+
+    @Override
+    public void close() {
+      cleanUp(snapshot::close);
+    }
+  }
+
+  private final class ImageSink extends Steps implements Sink {
+    private final Engine.Import replacement;
+
+    ImageSink(Engine.Import replacement) {
+      this.replacement = replacement;
+    }
+
+    @Override
+    public void writeChunk(byte[] chunk, Runnable onWritten) {
+      runStep(
+          () -> {
+            List<Write> writes = new ArrayList<>();
+            for (ByteReader reader = new ByteReader(chunk); reader.getRemaining() > 0; ) {
+              writes.add(Write.readFrom(reader));
+            }
+            replacement.add(writes);
+            return true;
+          },
+          _ -> onWritten.run());
+    }
+
+    @Override
+    public void install(Runnable onInstalled) {
+      installing = true;
+      runStep(
+          () -> {
+            replacement.persist();
+            return true;
+          },
+          _ -> {
+            replacement.activate();
+            state.load();
+            onInstalled.run();
+            installing = false;
+            onReplaced.run();
+          });
+    }
+
+    @Override
+    public void abort() {
+      cleanUp(replacement::abort);
+    }
+  }
+}

@@ -1,0 +1,38 @@
+package io.cellgate.node.state;
+
+/** Unwinds a program that must wait. The node runs it again from the start, holding no thread. */
+@SuppressWarnings("serial") // Never serialized.
+public abstract sealed class Suspension extends RuntimeException {
+  private Suspension() {
+    super(null, null, false, false);
+  }
+
+  /** The program read a key that has an undecided or unapplied write. */
+  public static final class OnIntent extends Suspension {
+    private final Intent intent;
+
+    public OnIntent(Intent intent) {
+      this.intent = intent;
+    }
+
+    public Intent getIntent() {
+      return intent;
+    }
+  }
+
+  /** Another transaction holds the lock on a key. */
+  public static final class OnLock extends Suspension {
+    private final byte[] key;
+
+    public OnLock(byte[] key) {
+      this.key = key;
+    }
+
+    public byte[] getKey() {
+      return key;
+    }
+  }
+
+  /** More writes would exceed the memory for recent versions. */
+  public static final class OnMemory extends Suspension {}
+}
