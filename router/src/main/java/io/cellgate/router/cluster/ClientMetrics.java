@@ -1,0 +1,27 @@
+package io.cellgate.router.cluster;
+
+import io.cellgate.core.runtime.Counters;
+import java.util.concurrent.atomic.LongAdder;
+
+/** The counters of a router's requests to shards. Reads are counted per shard and page. */
+record ClientMetrics(
+    LongAdder localReplicaReads,
+    LongAdder remoteReplicaReads,
+    LongAdder primaryReads,
+    LongAdder hedges,
+    LongAdder singleShardCommits,
+    LongAdder crossShardCommits) {
+  static ClientMetrics register(Counters counters) {
+    return new ClientMetrics(
+        counters.getCounter("router_reads_local_replica_total"),
+        counters.getCounter("router_reads_remote_replica_total"),
+        counters.getCounter("router_reads_primary_total"),
+        counters.getCounter("router_reads_hedged_total"),
+        counters.getCounter("router_commits_single_shard_total"),
+        counters.getCounter("router_commits_cross_shard_total"));
+  }
+
+  LongAdder getCommits(boolean crossShard) {
+    return crossShard ? crossShardCommits : singleShardCommits;
+  }
+}

@@ -1,0 +1,195 @@
+package io.cellgate.router.cluster;
+
+import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.runtime.Callback;
+import io.cellgate.core.runtime.EventLoop;
+import io.cellgate.core.shard.Cluster;
+import io.cellgate.core.shard.ShardSession;
+import io.cellgate.core.shard.Transaction;
+import io.cellgate.transport.Network;
+import io.cellgate.transport.protocol.Reply;
+import io.cellgate.transport.protocol.Request;
+import io.cellgate.transport.protocol.TransactionId;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The cluster as one event loop of a router uses it. The loop has its own node connections. */
+public final class ClusterClient implements Cluster {
+  private static final Map<Integer, String> COUNTER_BY_ERROR_CODE =
+      Map.of(
+          ClusterError.CONFLICT.getCode(),
+          "router_conflicts_total",
+          ClusterError.LOCK_WAIT_TIMEOUT.getCode(),
+          "router_lock_wait_timeouts_total",
+          ClusterError.NOT_FRESH.getCode(),
+          "router_refused_not_fresh_total",
+          ClusterError.OVERLOADED.getCode(),
+          "router_refused_overloaded_total",
+          ClusterError.NO_PRIMARY.getCode(),
+          "router_refused_no_primary_total",
+          ClusterError.OUTCOME_UNKNOWN.getCode(),
+          "router_unknown_outcomes_total");
+
+  private final ClusterMonitor monitor;
+  private final EventLoop loop;
+  private final Map<TransactionId, PrimaryTransaction> transactions = new HashMap<>();
+  private final List<ShardLinks> shards;
+  private final RetryBudget retryBudget = new RetryBudget();
+  private final SlowCallDetector slowCalls;
+  private final ClientMetrics metrics;
+
+  public ClusterClient(ClusterMonitor monitor, EventLoop loop, Network network) {
+    this.monitor = monitor;
+    this.loop = loop;
+    this.shards =
+        IntStream.range(0, monitor.getTopology().getShardCount())
+            .mapToObj(shard -> new ShardLinks(shard, monitor, loop, network, this::onNotification))
+            .toList();
+    this.slowCalls = new SlowCallDetector(loop);
+    this.metrics = ClientMetrics.register(monitor.getCounters());
+  }
+
+  @Override
+  public int getShardCount() {
+    return shards.size();
+  }
+
+  @Override
+  public ShardSession openCut(long minPosition, long maxStalenessNanos) {
+    return new CutSession(this, minPosition, maxStalenessNanos);
+  }
+
+  @Override
+  public void openLongSnapshot(
+      long minPosition, long maxStalenessNanos, Callback<ShardSession> callback) {
+    new CutSession(this, minPosition, maxStalenessNanos).openLongSnapshot(callback);
+  }
+
+  @Override
+  public Transaction beginTransaction(long minPosition, long lockWaitTimeoutNanos) {
+    return new PrimaryTransaction(this, minPosition, lockWaitTimeoutNanos);
+  }
+
+  @Override
+  public long chooseCut(long minPosition) {
+    return Math.max(monitor.getSiteCut(), minPosition);
+  }
+
+  @Override
+  public void getLogIndexes(long position, Callback<List<Long>> callback) {
+    CopyCall.Target target = new CopyCall.Target(position, Request.Pin.UNCHECKED, loop.nanoTime());
+    ReplyCollector.collect(
+        getShardCount(),
+        (shard, onReply) ->
+            new CopyCall(
+                    this,
+                    shard,
+                    target,
+                    0,
+                    Request.GetLogIndex::new,
+                    (reply, _) -> onReply.accept(reply))
+                .start(),
+        replies -> {
+          DatabaseException error = ReplyCollector.findError(replies);
+          if (error != null) {
+            callback.onFailure(error);
+          } else if (ReplyCollector.findRequiredPosition(replies) > 0) {
+            callback.onFailure(
+                ClusterError.NOT_FRESH.toException(
+                    "Refused: the cut is older than the replicas' history"));
+          } else {
+            callback.onSuccess(
+                replies.stream().map(reply -> ((Reply.Reached) reply).logIndex()).toList());
+          }
+        });
+  }
+
+  @Override
+  public @Nullable String findCopyId(int shard, boolean primary) {
+    int copyIndex =
+        primary
+            ? monitor.getRoute(shard).primaryIndex()
+            : getLinks(shard).chooseCopy(monitor.getSiteCut(), 0);
+    return copyIndex < 0 ? null : getLinks(shard).getLink(copyIndex).getNodeId();
+  }
+
+  static DatabaseException createInterruptedError() {
+    return ClusterError.INTERRUPTED.toException("Query execution was interrupted");
+  }
+
+  TransactionId createId() {
+    return new TransactionId(monitor.getClock().getPosition(), loop.getRandom().nextLong());
+  }
+
+  void register(TransactionId id, PrimaryTransaction transaction) {
+    transactions.put(id, transaction);
+  }
+
+  void unregister(TransactionId id) {
+    transactions.remove(id);
+  }
+
+  /**
+   * Returns whether reports arrive but show no usable copy of {@code shard}, so waiting is futile.
+   */
+  boolean isUnreadable(int shard) {
+    return monitor.getSiteCut() > 0
+        && monitor.getRoute(shard).copies().stream().allMatch(ShardRoute.Copy.UNUSABLE::equals);
+  }
+
+  void recordRead(int shard, int copyIndex) {
+    if (copyIndex == monitor.getRoute(shard).primaryIndex()) {
+      metrics.primaryReads().increment();
+    } else if (getLinks(shard).isLocal(copyIndex)) {
+      metrics.localReplicaReads().increment();
+    } else {
+      metrics.remoteReplicaReads().increment();
+    }
+  }
+
+  /** Counts {@code error} if it is a refusal or a rollback, and returns it. */
+  DatabaseException recordFailure(DatabaseException error) {
+    String counterName = COUNTER_BY_ERROR_CODE.get(error.getCode());
+    if (counterName != null) {
+      monitor.getCounters().getCounter(counterName).increment();
+    }
+    return error;
+  }
+
+  ShardLinks getLinks(int shard) {
+    return shards.get(shard);
+  }
+
+  ClusterMonitor getMonitor() {
+    return monitor;
+  }
+
+  EventLoop getLoop() {
+    return loop;
+  }
+
+  RetryBudget getRetryBudget() {
+    return retryBudget;
+  }
+
+  SlowCallDetector getSlowCalls() {
+    return slowCalls;
+  }
+
+  ClientMetrics getMetrics() {
+    return metrics;
+  }
+
+  private void onNotification(Request request) {
+    if (request instanceof Request.DeadlockProbe probe) {
+      PrimaryTransaction holder = transactions.get(probe.holder());
+      if (holder != null) {
+        holder.onProbe(probe);
+      }
+    }
+  }
+}

@@ -1,0 +1,165 @@
+package io.cellgate.router.cluster;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.cellgate.core.position.PositionClock;
+import io.cellgate.core.runtime.Counters;
+import io.cellgate.core.runtime.EventLoop;
+import io.cellgate.core.topology.RouterSpec;
+import io.cellgate.core.topology.Topology;
+import io.cellgate.transport.Network;
+import io.cellgate.transport.protocol.CopyReport;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A router's knowledge of the cluster: each shard's route, and the site cut. It runs on one event
+ * loop, and any thread can read its results. Errors here cause refusals, never wrong answers.
+ */
+public final class ClusterMonitor {
+  /** Long enough for a failover, and short enough for other shards to stay within 5 s. */
+  private static final long MAX_HOLD_BACK_NANOS = MILLISECONDS.toNanos(3500);
+
+  private static final long UPDATE_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
+  private static final int UPDATES_PER_BROADCAST = 40;
+
+  private final Topology topology;
+  private final RouterSpec spec;
+  private final EventLoop loop;
+  private final PositionClock clock;
+  private final Counters counters;
+  private final List<ShardHealth> shards;
+  private final int[] copyIndexByNode;
+  private final @Nullable SiteTracker tracker;
+  private long updateCount;
+  private volatile List<ShardRoute> routes;
+  private volatile long siteCut;
+  private volatile long resolveDelayNanos;
+
+  public ClusterMonitor(
+      Topology topology,
+      RouterSpec spec,
+      EventLoop loop,
+      Network network,
+      PositionClock clock,
+      Counters counters) {
+    this.topology = topology;
+    this.spec = spec;
+    this.loop = loop;
+    this.clock = clock;
+    this.counters = counters;
+    this.shards =
+        IntStream.range(0, topology.getShardCount())
+            .mapToObj(
+                shard -> new ShardHealth(topology.getCopies(shard), spec.site(), loop.nanoTime()))
+            .toList();
+    this.copyIndexByNode =
+        topology.getNodes().stream()
+            .mapToInt(node -> topology.getCopies(node.shard()).indexOf(node))
+            .toArray();
+    this.routes = computeRoutes();
+    this.tracker =
+        topology.getTrackers(spec.site()).contains(spec)
+            ? new SiteTracker(topology, spec.site(), loop, network, clock, this::record)
+            : null;
+    for (String site : topology.getSites()) {
+      for (RouterSpec other : topology.getTrackers(site)) {
+        if (!other.equals(spec)) {
+          var _ =
+              new Subscription(
+                  other.id(),
+                  loop,
+                  network,
+                  batch -> SiteTracker.readBatch(batch, clock, this::record),
+                  () -> {});
+        }
+      }
+    }
+    loop.schedule(UPDATE_INTERVAL_NANOS, this::update);
+  }
+
+  public RouterStatus getStatus() {
+    long cut = siteCut;
+    List<RouterStatus.Shard> statuses =
+        routes.stream()
+            .map(route ->
+                new RouterStatus.Shard(
+                    route.primaryIndex(),
+                    route.copies().stream().map(ShardRoute.Copy::closedPosition).toList()))
+            .toList();
+    return new RouterStatus(cut, clock.getPosition() - cut, statuses);
+  }
+
+  /** Injects a fault: RESOLVE follows a decision only after {@code delayNanos}. 0 removes it. */
+  public void setResolveDelay(long delayNanos) {
+    resolveDelayNanos = delayNanos;
+  }
+
+  long getResolveDelayNanos() {
+    return resolveDelayNanos;
+  }
+
+  /** Returns the highest cut that this site reads without waiting. It never decreases. */
+  long getSiteCut() {
+    return siteCut;
+  }
+
+  ShardRoute getRoute(int shard) {
+    return routes.get(shard);
+  }
+
+  Topology getTopology() {
+    return topology;
+  }
+
+  String getSite() {
+    return spec.site();
+  }
+
+  PositionClock getClock() {
+    return clock;
+  }
+
+  Counters getCounters() {
+    return counters;
+  }
+
+  private void record(int nodeIndex, CopyReport report) {
+    shards
+        .get(topology.getNodes().get(nodeIndex).shard())
+        .record(copyIndexByNode[nodeIndex], report, loop.nanoTime());
+  }
+
+  private void update() {
+    loop.schedule(UPDATE_INTERVAL_NANOS, this::update);
+    routes = computeRoutes();
+    siteCut = computeSiteCut();
+    if (tracker != null) {
+      tracker.publish();
+      if (updateCount++ % UPDATES_PER_BROADCAST == 0) {
+        tracker.broadcastProgress(
+            shards.stream().mapToLong(ShardHealth::getResolvedOnAnyCopy).min().orElseThrow());
+      }
+    }
+  }
+
+  private List<ShardRoute> computeRoutes() {
+    long now = loop.nanoTime();
+    return shards.stream().map(shard -> shard.computeRoute(now)).toList();
+  }
+
+  private long computeSiteCut() {
+    // Measured from the leading shard, not the clock: a site that is cut off keeps its last cut.
+    long cut = shards.stream().mapToLong(ShardHealth::getClosedPosition).max().orElseThrow();
+    long lowestAllowed = cut - MAX_HOLD_BACK_NANOS;
+    for (ShardHealth shard : shards) {
+      if (shard.getResolvedPosition() >= lowestAllowed) {
+        cut = Math.min(cut, shard.getResolvedPosition());
+      } else if (shard.getClosedPosition() >= lowestAllowed) {
+        cut = Math.min(cut, shard.getClosedPosition());
+      }
+    }
+    return Math.max(siteCut, cut);
+  }
+}

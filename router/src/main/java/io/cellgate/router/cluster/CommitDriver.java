@@ -1,0 +1,149 @@
+package io.cellgate.router.cluster;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.runtime.Callback;
+import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.transport.protocol.CommitTally;
+import io.cellgate.transport.protocol.NodeLink;
+import io.cellgate.transport.protocol.Reply;
+import io.cellgate.transport.protocol.Reply.Outcome;
+import io.cellgate.transport.protocol.Request;
+import io.cellgate.transport.protocol.TransactionId;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Learns the outcome of one commit from its participants' logs. It never decides: without an answer
+ * from a shard it asks that shard's primary, which fences a commit that it has not logged. So it
+ * can pause or die at any step. See journal/commit-protocol.md.
+ */
+final class CommitDriver {
+  /** Below the time for which shards keep outcomes. */
+  private static final long TIMEOUT_NANOS = SECONDS.toNanos(10);
+
+  private static final long CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
+  private final ClusterClient client;
+  private final TransactionId commitId;
+  private final List<Integer> shards;
+  private final CommitTally tally;
+  private final Map<Integer, NodeLink> outstanding = new HashMap<>();
+  private final long startNanoTime;
+  private @Nullable Callback<Outcome> callback;
+  private @Nullable DatabaseException rejection;
+  private Cancellable timer = Cancellable.NONE;
+
+  /** The callback fails with {@link ClusterError#CONFLICT} only if the commit can never happen. */
+  CommitDriver(
+      ClusterClient client,
+      TransactionId commitId,
+      List<Integer> shards,
+      Callback<Outcome> callback) {
+    this.client = client;
+    this.commitId = commitId;
+    this.shards = shards;
+    this.tally = new CommitTally(shards);
+    this.startNanoTime = client.getLoop().nanoTime();
+    this.callback = callback;
+  }
+
+  void commit(TransactionId owner, List<Participant> participants) {
+    for (Participant participant : participants) {
+      call(
+          participant.shard,
+          requireNonNull(participant.link),
+          new Request.Commit(owner, commitId, participant.firstDiscardedBatch, shards));
+    }
+    timer = client.getLoop().schedule(CHECK_INTERVAL_NANOS, this::inquire);
+  }
+
+  /** Asks each undecided shard's primary, unless a request to that copy is still outstanding. */
+  void inquire() {
+    if (client.getLoop().nanoTime() - startNanoTime > TIMEOUT_NANOS) {
+      finish(Outcome.FORGOTTEN);
+      return;
+    }
+    for (int shard : tally.getUndecidedShards()) {
+      NodeLink primary = client.getLinks(shard).findPrimary();
+      if (primary != null && !primary.equals(outstanding.get(shard))) {
+        call(shard, primary, new Request.Inquire(commitId, shards.size() > 1));
+      }
+    }
+    timer = client.getLoop().schedule(CHECK_INTERVAL_NANOS, this::inquire);
+  }
+
+  private void call(int shard, NodeLink link, Request request) {
+    outstanding.put(shard, link);
+    link.call(
+        request,
+        reply -> {
+          outstanding.remove(shard, link);
+          if (reply instanceof Outcome outcome) {
+            tally.record(shard, outcome);
+          } else if (reply instanceof Reply.Failed(DatabaseException error)) {
+            rejection = error;
+          }
+          Outcome decision = tally.getDecision();
+          if (decision != null) {
+            finish(decision);
+          }
+        });
+  }
+
+  private void finish(Outcome decision) {
+    Callback<Outcome> finished = callback;
+    if (finished == null) {
+      return;
+    }
+    callback = null;
+    timer.cancel();
+    switch (decision.state()) {
+      case COMMITTED -> {
+        resolve(decision.position());
+        finished.onSuccess(decision);
+      }
+      case ABORTED -> {
+        resolve(Request.Resolve.ABORTED);
+        finished.onFailure(
+            rejection != null
+                ? rejection
+                : ClusterError.CONFLICT.toException(
+                    "Rolled back: a primary failed during the commit; try restarting transaction"));
+      }
+      case PREPARED, FORGOTTEN ->
+          finished.onFailure(
+              ClusterError.OUTCOME_UNKNOWN.toException(
+                  "Commit outcome unknown: shards "
+                      + tally.getUndecidedShards()
+                      + " did not answer in time; check before retrying"));
+    }
+  }
+
+  private void resolve(long commitPosition) {
+    if (shards.size() == 1) {
+      return;
+    }
+    long delayNanos = client.getMonitor().getResolveDelayNanos();
+    if (delayNanos == 0) {
+      sendResolve(commitPosition);
+    } else {
+      client.getLoop().schedule(delayNanos, () -> sendResolve(commitPosition));
+    }
+  }
+
+  private void sendResolve(long commitPosition) {
+    for (int shard : shards) {
+      NodeLink primary = client.getLinks(shard).findPrimary();
+      if (primary != null) {
+        primary.send(new Request.Resolve(commitId, commitPosition));
+      }
+    }
+  }
+}

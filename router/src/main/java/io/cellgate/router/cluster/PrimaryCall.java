@@ -1,0 +1,115 @@
+package io.cellgate.router.cluster;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.runtime.Callback;
+import io.cellgate.transport.protocol.NodeLink;
+import io.cellgate.transport.protocol.Reply;
+import io.cellgate.transport.protocol.Reply.Outcome;
+import io.cellgate.transport.protocol.Request;
+import io.cellgate.transport.protocol.TransactionId;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One Execute request. Until the transaction has state on the shard, it follows the primary through
+ * a failover. Its reply is {@link Reply.Executed}, a committed {@link Outcome} or {@link
+ * Reply.Failed}.
+ */
+final class PrimaryCall {
+  /** How long a statement waits for an election. */
+  private static final long TIMEOUT_NANOS = SECONDS.toNanos(5);
+
+  static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(20);
+
+  private final ClusterClient client;
+  private final PrimaryTransaction transaction;
+  private final Participant participant;
+  private final boolean commits;
+  private final Function<@Nullable TransactionId, Request> createRequest;
+  private final Consumer<Reply> callback;
+  private @Nullable Long firstFailureNanoTime;
+
+  PrimaryCall(
+      ClusterClient client,
+      PrimaryTransaction transaction,
+      Participant participant,
+      boolean commits,
+      Function<@Nullable TransactionId, Request> createRequest,
+      Consumer<Reply> callback) {
+    this.client = client;
+    this.transaction = transaction;
+    this.participant = participant;
+    this.commits = commits;
+    this.createRequest = createRequest;
+    this.callback = callback;
+  }
+
+  void send() {
+    if (!transaction.isActive()) {
+      callback.accept(new Reply.Failed(ClusterClient.createInterruptedError()));
+      return;
+    }
+    NodeLink link =
+        participant.opened ? participant.link : client.getLinks(participant.shard).findPrimary();
+    if (link == null) {
+      retry();
+      return;
+    }
+    participant.link = link;
+    TransactionId commitId = commits ? client.createId() : null;
+    link.call(
+        createRequest.apply(commitId),
+        reply -> {
+          if (!(reply instanceof Reply.Unavailable(boolean mayHaveEffect))) {
+            callback.accept(reply);
+          } else if (mayHaveEffect && commitId != null) {
+            new CommitDriver(
+                    client,
+                    commitId,
+                    List.of(participant.shard),
+                    Callback.<Outcome>of(callback::accept, this::onNotCommitted))
+                .inquire();
+          } else {
+            retry();
+          }
+        });
+  }
+
+  private void onNotCommitted(DatabaseException error) {
+    if (error.hasCode(ClusterError.CONFLICT)) {
+      retry();
+    } else {
+      callback.accept(new Reply.Failed(error));
+    }
+  }
+
+  private void retry() {
+    long now = client.getLoop().nanoTime();
+    if (firstFailureNanoTime == null) {
+      firstFailureNanoTime = now;
+    }
+    if (participant.opened) {
+      callback.accept(
+          new Reply.Failed(
+              ClusterError.CONFLICT,
+              "Rolled back: the primary of shard "
+                  + participant.shard
+                  + " failed or moved; try restarting transaction"));
+    } else if (now - firstFailureNanoTime > TIMEOUT_NANOS) {
+      callback.accept(
+          new Reply.Failed(
+              ClusterError.NO_PRIMARY,
+              "Refused: shard "
+                  + participant.shard
+                  + " has no reachable primary; nothing was written"));
+    } else {
+      client.getLoop().schedule(RETRY_DELAY_NANOS, this::send);
+    }
+  }
+}

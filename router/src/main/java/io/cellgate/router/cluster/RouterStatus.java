@@ -1,0 +1,19 @@
+package io.cellgate.router.cluster;
+
+import java.util.List;
+
+/**
+ * A router's view of the cluster, for operators.
+ *
+ * @param siteCut 0 until the first reports arrive
+ * @param siteCutAgeNanos how far {@code siteCut} is behind this process's position clock
+ */
+public record RouterStatus(long siteCut, long siteCutAgeNanos, List<Shard> shards) {
+  /**
+   * One shard, in shard order.
+   *
+   * @param primaryIndex an index into the shard's copies, or -1
+   * @param closedPositions by copy; 0 for one that cannot serve reads
+   */
+  public record Shard(int primaryIndex, List<Long> closedPositions) {}
+}

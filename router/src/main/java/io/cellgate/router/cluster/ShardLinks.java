@@ -1,0 +1,123 @@
+package io.cellgate.router.cluster;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.cellgate.core.runtime.EventLoop;
+import io.cellgate.core.topology.NodeSpec;
+import io.cellgate.router.cluster.ShardRoute.Rank;
+import io.cellgate.transport.Network;
+import io.cellgate.transport.protocol.NodeLink;
+import io.cellgate.transport.protocol.Request;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** One event loop's links to the copies of one shard, and its choice among them. */
+final class ShardLinks {
+  /** A primary serves at most one read at a cut per interval, so lag cannot move load onto it. */
+  private static final long PRIMARY_READ_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
+
+  private static final long PRIMARY_READ_BURST_NANOS = SECONDS.toNanos(1);
+
+  private final int shard;
+  private final ClusterMonitor monitor;
+  private final EventLoop loop;
+  private final List<NodeLink> links;
+  private final int localMask;
+  private long primaryBudgetNanoTime;
+  private int rotation;
+
+  ShardLinks(
+      int shard,
+      ClusterMonitor monitor,
+      EventLoop loop,
+      Network network,
+      Consumer<Request> onNotification) {
+    this.shard = shard;
+    this.monitor = monitor;
+    this.loop = loop;
+    this.links =
+        monitor.getTopology().getCopies(shard).stream()
+            .map(copy -> new NodeLink(copy.id(), loop, network, monitor.getClock(), onNotification))
+            .toList();
+    this.localMask = getSiteMask(monitor.getSite());
+    this.primaryBudgetNanoTime = loop.nanoTime();
+  }
+
+  NodeLink getLink(int copyIndex) {
+    return links.get(copyIndex);
+  }
+
+  @Nullable NodeLink findPrimary() {
+    int primaryIndex = monitor.getRoute(shard).primaryIndex();
+    return primaryIndex < 0 ? null : links.get(primaryIndex);
+  }
+
+  Rank getRank(int copyIndex, long position) {
+    return monitor.getRoute(shard).getRank(copyIndex, position);
+  }
+
+  /**
+   * Returns the best copy for a read at {@code position} that is not in {@code excludedMask}, or
+   * -1.
+   */
+  int chooseCopy(long position, int excludedMask) {
+    ShardRoute route = monitor.getRoute(shard);
+    int bestIndex = -1;
+    Rank bestRank = Rank.UNUSABLE;
+    rotation++;
+    for (int index = 0; index < links.size(); index++) {
+      Rank rank = route.getRank(index, position);
+      if (rank == Rank.UNUSABLE
+          || bestRank.isBetterThan(rank)
+          || (excludedMask & (1 << index)) != 0
+          || links.get(index).isBackingOff()
+          || (rank.isPrimary() && !hasPrimaryBudget())) {
+        continue;
+      }
+      // The shorter queue wins, which steers around a slow copy before any report shows it.
+      if (rank != bestRank
+          || links.get(index).getPendingCount()
+              < links.get(bestIndex).getPendingCount() + (rotation & 1)) {
+        bestIndex = index;
+        bestRank = rank;
+      }
+    }
+    return bestIndex;
+  }
+
+  boolean isLocal(int copyIndex) {
+    return (localMask & (1 << copyIndex)) != 0;
+  }
+
+  /**
+   * Returns a mask of the primary and, unless it is -1, of the copies in the site of {@code
+   * copyIndex}.
+   */
+  int getPrimaryAndSiteMask(int copyIndex) {
+    int primaryIndex = monitor.getRoute(shard).primaryIndex();
+    return (primaryIndex < 0 ? 0 : 1 << primaryIndex)
+        | (copyIndex < 0
+            ? 0
+            : getSiteMask(monitor.getTopology().getCopies(shard).get(copyIndex).site()));
+  }
+
+  private int getSiteMask(String site) {
+    List<NodeSpec> copies = monitor.getTopology().getCopies(shard);
+    return IntStream.range(0, copies.size())
+        .filter(index -> copies.get(index).site().equals(site))
+        .map(index -> 1 << index)
+        .sum();
+  }
+
+  void chargePrimaryRead() {
+    long debtNanos = Math.max(0, primaryBudgetNanoTime - loop.nanoTime());
+    primaryBudgetNanoTime = loop.nanoTime() + debtNanos + PRIMARY_READ_INTERVAL_NANOS;
+  }
+
+  private boolean hasPrimaryBudget() {
+    return primaryBudgetNanoTime - loop.nanoTime() < PRIMARY_READ_BURST_NANOS;
+  }
+}
