@@ -1,0 +1,85 @@
+package io.cellgate.node.state;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellgate.replication.LogEntry;
+import io.cellgate.storage.MemoryEngine;
+import io.cellgate.storage.Write;
+import io.cellgate.transport.protocol.Reply.Outcome;
+import io.cellgate.transport.protocol.TransactionId;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ShardStateTest {
+  private static final byte[] KEY = {1};
+  private static final byte[] OTHER_KEY = {2};
+  private static final byte[] VALUE = {42};
+  private static final TransactionId ID = new TransactionId(5, 1);
+  private static final Command.Prepare PREPARE =
+      new Command.Prepare(
+          ID,
+          new Command.WriteSet(List.of(new Write(KEY, VALUE)), List.of()),
+          List.of(),
+          List.of(0, 1));
+
+  private final MemoryEngine engine = new MemoryEngine();
+  private ShardState state = new ShardState(engine);
+
+  @Test
+  void prepareBlocksOnlyItsKeysAtOrAboveItsPosition() {
+    apply(10, PREPARE);
+    assertThat(state.getResolvedPosition()).isEqualTo(9);
+    assertThat(state.getInDoubt().findBlocking(KEY, 10)).isNotNull();
+    assertThat(state.getInDoubt().findBlocking(KEY, 9)).isNull();
+    assertThat(state.getInDoubt().findBlocking(OTHER_KEY, 10)).isNull();
+  }
+
+  @Test
+  void resolveMakesWritesVisibleAtTheCommitPosition() {
+    apply(10, PREPARE);
+    apply(30, new Command.Resolve(ID, 20));
+    assertThat(state.getVersions().get(KEY, 19)).isNull();
+    assertThat(state.getVersions().get(KEY, 20)).isEqualTo(VALUE);
+    assertThat(state.getResolvedPosition()).isEqualTo(30);
+  }
+
+  @Test
+  void resolveRaisesOnlyTheFloorsThatCoverThePrepare() {
+    state.getProofs().add(SECONDS.toNanos(1), 1);
+    state.getProofs().add(SECONDS.toNanos(2), 3);
+    apply(8, new Command.Horizon(0));
+    apply(10, PREPARE);
+    apply(12, new Command.Horizon(0));
+    assertThat(state.getProofs().findFloor(SECONDS.toNanos(2))).isEqualTo(10);
+    apply(30, new Command.Resolve(ID, 20));
+    assertThat(state.getProofs().findFloor(SECONDS.toNanos(1))).isZero();
+    assertThat(state.getProofs().findFloor(SECONDS.toNanos(2))).isEqualTo(20);
+    assertThat(state.getProofs().findFloor(SECONDS.toNanos(3))).isEqualTo(FreshnessProofs.NO_PROOF);
+  }
+
+  @Test
+  void restartKeepsPreparesAndOutcomesUntilTheHorizonPassesTheCommit() {
+    apply(10, PREPARE);
+    restart();
+    assertThat(state.findOutcome(ID).state()).isEqualTo(Outcome.State.PREPARED);
+    apply(30, new Command.Resolve(ID, 20));
+    apply(31, new Command.Horizon(20));
+    restart();
+    assertThat(state.findOutcome(ID).position()).isEqualTo(20);
+    apply(32, new Command.Horizon(21));
+    restart();
+    assertThat(state.findOutcome(ID)).isNull();
+    assertThat(state.getOutcomes().mayBeForgotten(ID, true)).isTrue();
+    assertThat(state.getVersions().get(KEY, 32)).isEqualTo(VALUE);
+  }
+
+  private void apply(long position, Command command) {
+    state.apply(new LogEntry(1, state.getApplied().index() + 1, position, command.encode()));
+  }
+
+  private void restart() {
+    state.evictThrough(Long.MAX_VALUE);
+    state = new ShardState(engine);
+  }
+}

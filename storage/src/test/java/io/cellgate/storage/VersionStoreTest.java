@@ -1,0 +1,84 @@
+package io.cellgate.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellgate.core.shard.Cursor;
+import io.cellgate.core.shard.KeyRange;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class VersionStoreTest {
+  private static final int KEY_COUNT = 12;
+  private static final Write MARKER = new Write(new byte[] {(byte) 0xFF}, new byte[0]);
+
+  @Test
+  void matchesFullCopiesOfEveryPosition() {
+    Random random = new Random(1);
+    VersionStore store = new VersionStore(new MemoryEngine(), 0, 0);
+    List<NavigableMap<Integer, Integer>> statesByPosition =
+        new ArrayList<>(List.of(new TreeMap<>()));
+    Map<Integer, FrozenView> frozenByPosition = new HashMap<>();
+    for (int position = 1; position <= 3000; position++) {
+      NavigableMap<Integer, Integer> state = new TreeMap<>(statesByPosition.getLast());
+      List<Version> versions = new ArrayList<>();
+      for (int key : random.ints(random.nextInt(4), 0, KEY_COUNT).distinct().toArray()) {
+        Integer value = random.nextInt(3) == 0 ? null : random.nextInt(100);
+        state.compute(key, (_, _) -> value);
+        versions.add(
+            new Version(
+                new Write(toBytes(key), value == null ? null : toBytes(value)),
+                position,
+                position));
+      }
+      statesByPosition.add(state);
+      store.add(new VersionStore.Change(1, position, position, versions, List.of(), List.of()));
+      if (random.nextInt(10) == 0) {
+        store.evictThrough(position - random.nextInt(40), _ -> MARKER);
+      }
+
+      int cut = random.nextInt((int) store.getFloorPosition(), position + 1);
+      int start = random.nextInt(KEY_COUNT);
+      int end = random.nextInt(start, KEY_COUNT + 1);
+      boolean descending = random.nextBoolean();
+      NavigableMap<Integer, Integer> expected =
+          statesByPosition.get(cut).subMap(start, true, end, false);
+      assertThat(
+              readAll(
+                  store.scan(new KeyRange(toBytes(start), toBytes(end)), descending, cut, _ -> {})))
+          .containsExactlyEntriesOf(descending ? expected.descendingMap() : expected);
+      Integer expectedValue = statesByPosition.get(cut).get(start);
+      assertThat(store.get(toBytes(start), cut))
+          .isEqualTo(expectedValue == null ? null : toBytes(expectedValue));
+      assertThat(store.findLogIndex(cut)).isEqualTo(cut);
+      if (position % 100 == 0) {
+        frozenByPosition.put(cut, store.freeze(cut));
+      }
+    }
+    store.evictThrough(Long.MAX_VALUE, _ -> MARKER);
+    assertThat(store.getMemoryBytes()).isZero();
+    frozenByPosition.forEach((cut, view) ->
+        assertThat(readAll(view.scan(new KeyRange(toBytes(0), toBytes(KEY_COUNT)), false)))
+            .containsExactlyEntriesOf(statesByPosition.get(cut)));
+  }
+
+  private static Map<Integer, Integer> readAll(Cursor cursor) {
+    Map<Integer, Integer> entries = new LinkedHashMap<>();
+    try (cursor) {
+      while (cursor.advance()) {
+        assertThat(entries.put((int) cursor.getKey()[0], (int) cursor.getValue()[0])).isNull();
+      }
+    }
+    return entries;
+  }
+
+  private static byte[] toBytes(int value) {
+    return new byte[] {(byte) value};
+  }
+}
