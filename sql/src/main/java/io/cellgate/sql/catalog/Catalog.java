@@ -1,0 +1,137 @@
+package io.cellgate.sql.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cellgate.core.error.DatabaseException;
+import io.cellgate.sql.SqlError;
+import io.cellgate.sql.ast.TableName;
+import io.cellgate.sql.schema.TableDefinition;
+import io.cellgate.sql.type.Collation;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The databases, tables and accounts at one generation. Immutable. Names are case-sensitive. */
+public final class Catalog {
+  public static final String INFORMATION_SCHEMA = "information_schema";
+
+  private final long generation;
+  private final long position;
+  private final CatalogObjects objects;
+  private final Map<String, NavigableMap<String, TableDefinition>> tablesByDatabase =
+      new HashMap<>();
+
+  /** Takes ownership of {@code objects}. */
+  Catalog(long generation, long position, CatalogObjects objects) {
+    this.generation = generation;
+    this.position = position;
+    this.objects = objects;
+    for (CatalogTable table : objects.tables.values()) {
+      TableDefinition definition = table.definition();
+      tablesByDatabase
+          .computeIfAbsent(definition.database(), _ -> new TreeMap<>())
+          .put(definition.name(), definition);
+    }
+  }
+
+  /** Returns the catalog of a new cluster, which the first DDL transaction stores. */
+  public static Catalog createInitial() {
+    CatalogObjects objects = new CatalogObjects();
+    objects.putDatabase(new Database("app", Collation.DEFAULT));
+    return new Catalog(0, 0, objects);
+  }
+
+  public static boolean isInformationSchema(@Nullable String database) {
+    return INFORMATION_SCHEMA.equalsIgnoreCase(database);
+  }
+
+  /** Returns {@code database} if it is given, else the current one, or throws error 1046. */
+  public static String resolveDatabaseName(
+      @Nullable String database, @Nullable String currentDatabase) {
+    String name = database == null ? currentDatabase : database;
+    if (name == null) {
+      throw SqlError.NO_DATABASE_SELECTED.toException("No database selected");
+    }
+    return name;
+  }
+
+  /** Returns the number of DDL transactions that this catalog reflects. */
+  public long getGeneration() {
+    return generation;
+  }
+
+  /** Returns a position whose cut includes every change in this catalog. */
+  public long getPosition() {
+    return position;
+  }
+
+  /** Returns whether {@code name} can be the current database. */
+  public boolean hasDatabase(String name) {
+    return objects.databases.containsKey(name) || isInformationSchema(name);
+  }
+
+  public List<Database> getDatabases() {
+    return List.copyOf(objects.databases.values());
+  }
+
+  /** Returns a stored database, or throws error 1049. */
+  public Database getDatabase(String name) {
+    Database database = objects.databases.get(name);
+    if (database == null) {
+      throw SqlError.UNKNOWN_DATABASE.toException("Unknown database '" + name + "'");
+    }
+    return database;
+  }
+
+  /** Returns the tables of {@code database} in name order. */
+  public List<TableDefinition> getTables(String database) {
+    return List.copyOf(
+        tablesByDatabase.getOrDefault(database, Collections.emptyNavigableMap()).values());
+  }
+
+  public @Nullable TableDefinition findTable(String database, String name) {
+    Map<String, TableDefinition> tables = tablesByDatabase.get(database);
+    return tables == null ? null : tables.get(name);
+  }
+
+  /** Returns a table, or throws error 1046 or 1146. */
+  public TableDefinition getTable(TableName name, @Nullable String currentDatabase) {
+    String database = resolveDatabaseName(name.database(), currentDatabase);
+    TableDefinition table = findTable(database, name.name());
+    if (table == null) {
+      throw createUnknownTableError(database, name.name());
+    }
+    return table;
+  }
+
+  /** Returns the guard of {@code table}, which came from this catalog. */
+  public TableGuard getGuard(TableDefinition table) {
+    return requireNonNull(findTableById(table.id())).getGuard();
+  }
+
+  /** Returns the AUTO_INCREMENT option of {@code table}, which came from this catalog. */
+  public long getAutoIncrementStart(TableDefinition table) {
+    return requireNonNull(findTableById(table.id())).autoIncrementStart();
+  }
+
+  public @Nullable Account findAccount(String user) {
+    return objects.accounts.get(user);
+  }
+
+  @Nullable CatalogTable findTableById(long tableId) {
+    return objects.tables.get(tableId);
+  }
+
+  CatalogObjects copyObjects() {
+    return objects.copy();
+  }
+
+  static DatabaseException createUnknownTableError(String database, String name) {
+    return SqlError.UNKNOWN_TABLE.toException(
+        "Table '" + database + "." + name + "' doesn't exist");
+  }
+}

@@ -1,0 +1,125 @@
+package io.cellgate.sql.catalog;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.error.ErrorCode;
+import io.cellgate.core.runtime.Callback;
+import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.core.runtime.EventLoop;
+import io.cellgate.core.shard.Cluster;
+import io.cellgate.core.shard.ShardSession;
+import io.cellgate.sql.SqlError;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * The newest catalog that a router has seen. It may be out of date: table guards on the shards
+ * detect that, and the statement is planned again after a refresh. Thread-safe.
+ */
+public final class CatalogCache {
+  private static final long PRIMARY_TIMEOUT_NANOS = SECONDS.toNanos(2);
+  private static final int MAX_REPLICA_ATTEMPTS = 3;
+  private static final List<ErrorCode> STALE_CATALOG_ERRORS =
+      List.of(
+          ClusterError.SCHEMA_CHANGED,
+          SqlError.UNKNOWN_DATABASE,
+          SqlError.UNKNOWN_TABLE,
+          SqlError.UNKNOWN_COLUMN,
+          SqlError.UNKNOWN_INDEX,
+          SqlError.VALUE_COUNT_MISMATCH,
+          SqlError.NO_DEFAULT,
+          SqlError.NULL_NOT_ALLOWED,
+          SqlError.DATA_TOO_LONG,
+          SqlError.DATA_TRUNCATED,
+          SqlError.COLUMN_OUT_OF_RANGE);
+
+  private final AtomicReference<Catalog> catalog = new AtomicReference<>(Catalog.createInitial());
+
+  /** Returns whether a newer catalog could make the statement that threw {@code error} succeed. */
+  public static boolean isStaleCatalogError(DatabaseException error) {
+    return STALE_CATALOG_ERRORS.stream().anyMatch(error::hasCode);
+  }
+
+  public Catalog getCatalog() {
+    return requireNonNull(catalog.get());
+  }
+
+  /**
+   * Reads the catalog from a primary, which has every acknowledged change. If none answers in time,
+   * reads it from replicas.
+   */
+  public void refresh(Cluster cluster, EventLoop loop, Callback<Catalog> callback) {
+    List<Integer> shards = chooseShards(cluster, loop, true, 1);
+    if (shards.isEmpty()) {
+      refreshFromReplicas(cluster, loop, callback);
+      return;
+    }
+    ShardSession session = cluster.beginTransaction(0, PRIMARY_TIMEOUT_NANOS);
+    Cancellable timeout = loop.schedule(PRIMARY_TIMEOUT_NANOS, session::close);
+    readAndClose(
+        session,
+        shards.getFirst(),
+        Callback.of(
+            result -> {
+              timeout.cancel();
+              callback.onSuccess(result);
+            },
+            _ -> {
+              timeout.cancel();
+              refreshFromReplicas(cluster, loop, callback);
+            }));
+  }
+
+  /** Reads the catalog at the site cut. If it is unchanged, this costs one point read. */
+  public void refreshFromReplicas(Cluster cluster, EventLoop loop, Callback<Catalog> callback) {
+    List<Integer> shards = chooseShards(cluster, loop, false, MAX_REPLICA_ATTEMPTS);
+    readFromReplicas(cluster, shards.isEmpty() ? List.of(0) : shards, callback);
+  }
+
+  /** Keeps {@code candidate} if it is newer than the cached catalog, and returns the newer one. */
+  Catalog publishCatalog(Catalog candidate) {
+    return requireNonNull(
+        catalog.updateAndGet(
+            cached -> candidate.getGeneration() > cached.getGeneration() ? candidate : cached));
+  }
+
+  private void readFromReplicas(Cluster cluster, List<Integer> shards, Callback<Catalog> callback) {
+    Consumer<DatabaseException> onFailure =
+        shards.size() == 1
+            ? callback::onFailure
+            : _ -> readFromReplicas(cluster, shards.subList(1, shards.size()), callback);
+    readAndClose(
+        cluster.openCut(0, Cluster.MAX_STALENESS_NANOS),
+        shards.getFirst(),
+        Callback.of(callback::onSuccess, onFailure));
+  }
+
+  private void readAndClose(ShardSession session, int shard, Callback<Catalog> callback) {
+    CatalogReader.readCatalog(
+        session,
+        shard,
+        false,
+        getCatalog(),
+        Sessions.closeBefore(
+            session,
+            Callback.of(
+                result -> callback.onSuccess(publishCatalog(result)), callback::onFailure)));
+  }
+
+  /** Returns up to {@code limit} shards that have a usable copy, from a random one on. */
+  private static List<Integer> chooseShards(
+      Cluster cluster, EventLoop loop, boolean primary, int limit) {
+    int shardCount = cluster.getShardCount();
+    int first = loop.getRandom().nextInt(shardCount);
+    return IntStream.range(first, first + shardCount)
+        .mapToObj(shard -> shard % shardCount)
+        .filter(shard -> cluster.findCopyId(shard, primary) != null)
+        .limit(limit)
+        .toList();
+  }
+}

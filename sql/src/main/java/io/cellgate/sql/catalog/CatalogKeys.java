@@ -1,0 +1,86 @@
+package io.cellgate.sql.catalog;
+
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.shard.KeyRange;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The keys under the prefix 0x00. Every shard holds the same entries, except for the counters.
+ *
+ * <pre>
+ * 00 'g'                      generation: the number of DDL transactions so far
+ * 00 'o' 'n'                  the next table id
+ * 00 'o' 'd' name             database
+ * 00 'o' 't' table id         table
+ * 00 'o' 'u' user             account
+ * 00 'v' table id             the table's version, which programs guard
+ * 00 'b' table id, index id   present while the index is being built, which backfills guard
+ * 00 'a' table id             the highest reserved AUTO_INCREMENT value, on one shard
+ * </pre>
+ *
+ * Every value starts with a format version byte.
+ */
+final class CatalogKeys {
+  static final int NEXT_TABLE_ID = 'n';
+  static final int DATABASE = 'd';
+  static final int TABLE = 't';
+  static final int ACCOUNT = 'u';
+
+  private static final int OBJECT = 'o';
+  private static final int FORMAT_VERSION = 1;
+
+  static final byte[] GENERATION_KEY = startKey('g').toByteArray();
+  static final KeyRange OBJECT_RANGE = KeyRange.ofPrefix(startKey(OBJECT).toByteArray());
+  static final byte[] BUILD_MARKER = startValue().toByteArray();
+
+  private CatalogKeys() {}
+
+  static ByteWriter startObjectKey(int objectType) {
+    return startKey(OBJECT).writeByte(objectType);
+  }
+
+  static int getObjectType(byte[] objectKey) {
+    return objectKey[2];
+  }
+
+  static byte[] getVersionKey(long tableId) {
+    return startKey('v').writeLong(tableId).toByteArray();
+  }
+
+  static byte[] getBuildKey(long tableId, int indexId) {
+    return startKey('b').writeLong(tableId).writeInt(indexId).toByteArray();
+  }
+
+  static byte[] getCounterKey(long tableId) {
+    return startKey('a').writeLong(tableId).toByteArray();
+  }
+
+  static ByteWriter startValue() {
+    return new ByteWriter().writeByte(FORMAT_VERSION);
+  }
+
+  static ByteReader openValue(byte[] value) {
+    ByteReader reader = new ByteReader(value);
+    int format = reader.readByte();
+    if (format != FORMAT_VERSION) {
+      throw ClusterError.INTERNAL.toException(
+          "Unknown catalog format " + format + "; this release reads " + FORMAT_VERSION);
+    }
+    return reader;
+  }
+
+  static byte[] encodeNumber(long number) {
+    return startValue().writeVarLong(number).toByteArray();
+  }
+
+  /** Returns 0 for an absent value. */
+  static long decodeNumber(byte @Nullable [] value) {
+    return value == null ? 0 : openValue(value).readVarLong();
+  }
+
+  private static ByteWriter startKey(int tag) {
+    return new ByteWriter(16).writeByte(0x00).writeByte(tag);
+  }
+}

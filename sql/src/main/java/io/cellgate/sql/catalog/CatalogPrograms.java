@@ -1,0 +1,34 @@
+package io.cellgate.sql.catalog;
+
+import io.cellgate.core.shard.ShardProgram;
+import io.cellgate.core.shard.ShardRequest;
+
+/** The shard programs that read and change the catalog, reserve ids and backfill indexes. */
+public final class CatalogPrograms {
+  /** Ordinals are sent to nodes, so new constants go last. */
+  enum Kind {
+    READ(CatalogReader::readEntries),
+    WRITE(CatalogChange::applyChange),
+    RESERVE_IDS(AutoIncrementAllocator::reserveRange),
+    SCAN_KEYS(BackfillPrograms::scanKeys),
+    WRITE_INDEX_ENTRIES(BackfillPrograms::writeEntries);
+
+    @SuppressWarnings("ImmutableEnumChecker") // A ShardProgram is immutable by contract.
+    private final ShardProgram program;
+
+    Kind(ShardProgram program) {
+      this.program = program;
+    }
+
+    ShardRequest createRequest(int shard, byte[] arguments) {
+      return new ShardRequest(shard, new byte[] {0, (byte) ordinal()}, arguments, null);
+    }
+  }
+
+  private CatalogPrograms() {}
+
+  /** Decodes a program whose first byte is 0. */
+  public static ShardProgram decode(byte[] program) {
+    return Kind.values()[program[1]].program;
+  }
+}

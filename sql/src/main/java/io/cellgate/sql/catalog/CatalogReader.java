@@ -1,0 +1,100 @@
+package io.cellgate.sql.catalog;
+
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.runtime.Callback;
+import io.cellgate.core.shard.Cursor;
+import io.cellgate.core.shard.KeyRange;
+import io.cellgate.core.shard.Page;
+import io.cellgate.core.shard.ShardProgram;
+import io.cellgate.core.shard.ShardRequest;
+import io.cellgate.core.shard.ShardSession;
+import io.cellgate.core.shard.ShardView;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the catalog from one shard, unless it is no newer than a known one. */
+final class CatalogReader {
+  private static final int MAX_PAGE_BYTES = 256 * 1024;
+
+  private final ShardSession session;
+  private final Catalog known;
+  private final Callback<Catalog> callback;
+  private final ShardRequest request;
+  private final CatalogObjects objects = new CatalogObjects();
+
+  private CatalogReader(
+      ShardSession session, int shard, boolean lock, Catalog known, Callback<Catalog> callback) {
+    this.session = session;
+    this.known = known;
+    this.callback = callback;
+    this.request =
+        CatalogPrograms.Kind.READ.createRequest(
+            shard,
+            new ByteWriter().writeBoolean(lock).writeVarLong(known.getGeneration()).toByteArray());
+  }
+
+  /** If {@code lock} is set, no other DDL commits until {@code session} ends. */
+  static void readCatalog(
+      ShardSession session, int shard, boolean lock, Catalog known, Callback<Catalog> callback) {
+    CatalogReader reader = new CatalogReader(session, shard, lock, known, callback);
+    reader.requestPage(reader.request);
+  }
+
+  private void requestPage(ShardRequest pageRequest) {
+    session.execute(
+        List.of(pageRequest),
+        Callback.of(pages -> acceptPage(pages.getFirst()), callback::onFailure));
+  }
+
+  private void acceptPage(Page page) {
+    ByteReader reader = new ByteReader(page.output());
+    long generation = reader.readVarLong();
+    try {
+      while (reader.getRemaining() > 0) {
+        objects.addEntry(reader.readBytes(), reader.readBytes());
+      }
+    } catch (DatabaseException unknownFormat) {
+      callback.onFailure(unknownFormat);
+      return;
+    }
+    byte[] continuation = page.continuation();
+    if (continuation != null) {
+      requestPage(request.withContinuation(continuation));
+    } else {
+      callback.onSuccess(
+          generation > known.getGeneration()
+              ? new Catalog(generation, session.getPosition(), objects)
+              : known);
+    }
+  }
+
+  /** The shard program. A page holds the generation, then keys and values. */
+  static byte @Nullable [] readEntries(
+      ShardView view, byte[] arguments, byte @Nullable [] continuation, ByteWriter output) {
+    ByteReader reader = new ByteReader(arguments);
+    long generation =
+        CatalogKeys.decodeNumber(
+            reader.readBoolean()
+                ? view.getForUpdate(CatalogKeys.GENERATION_KEY)
+                : view.get(CatalogKeys.GENERATION_KEY));
+    output.writeVarLong(generation);
+    if (generation <= reader.readVarLong()) {
+      return null;
+    }
+    KeyRange range =
+        continuation == null
+            ? CatalogKeys.OBJECT_RANGE
+            : new KeyRange(continuation, CatalogKeys.OBJECT_RANGE.end());
+    try (Cursor cursor = view.scan(range, false)) {
+      for (int keyCount = 0; cursor.advance(); keyCount++) {
+        if (keyCount == ShardProgram.MAX_KEYS_PER_PAGE || output.getSize() > MAX_PAGE_BYTES) {
+          return cursor.getKey();
+        }
+        output.writeBytes(cursor.getKey()).writeBytes(cursor.getValue());
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,222 @@
+package io.cellgate.sql.catalog;
+
+import io.cellgate.core.error.DatabaseException;
+import io.cellgate.sql.SqlError;
+import io.cellgate.sql.ast.DdlStatement;
+import io.cellgate.sql.ast.DdlStatement.ColumnSpec;
+import io.cellgate.sql.ast.Expression;
+import io.cellgate.sql.ast.Literal;
+import io.cellgate.sql.ast.TypeName;
+import io.cellgate.sql.expression.Binder;
+import io.cellgate.sql.expression.BoundExpression;
+import io.cellgate.sql.expression.Scope;
+import io.cellgate.sql.expression.SessionValue;
+import io.cellgate.sql.schema.ColumnDefinition;
+import io.cellgate.sql.schema.DefaultKind;
+import io.cellgate.sql.type.Collation;
+import io.cellgate.sql.type.Row;
+import io.cellgate.sql.type.SqlType;
+import io.cellgate.sql.type.TypeFamily;
+import io.cellgate.sql.type.TypeKind;
+import io.cellgate.sql.type.TypeNames;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A column definition while it is validated or changed. */
+final class ColumnBuilder {
+  private static final Scope CONSTANT_SCOPE =
+      new Scope() {
+        @Override
+        public @Nullable BoundExpression resolve(Expression node) {
+          if (node instanceof Literal || node instanceof Expression.Unary) {
+            return null;
+          }
+          throw SqlError.unsupported("a DEFAULT other than a literal or CURRENT_TIMESTAMP");
+        }
+
+        @Override
+        public BoundExpression bindSessionValue(SessionValue value) {
+          throw new IllegalStateException("resolve refuses every function call");
+        }
+      };
+
+  private final SqlType type;
+  private final boolean nullable;
+  private final boolean autoIncrement;
+  private final boolean onUpdateCurrentTimestamp;
+  private final String comment;
+  private String name;
+  private DefaultKind defaultKind = DefaultKind.NONE;
+  private @Nullable Object defaultValue;
+  private @Nullable Object absentValue;
+
+  ColumnBuilder(ColumnDefinition column) {
+    name = column.name();
+    type = column.type();
+    nullable = column.nullable();
+    autoIncrement = column.autoIncrement();
+    onUpdateCurrentTimestamp = column.onUpdateCurrentTimestamp();
+    comment = column.comment();
+    defaultKind = column.defaultKind();
+    defaultValue = column.defaultValue();
+    absentValue = column.absentValue();
+  }
+
+  ColumnBuilder(ColumnSpec spec, Collation tableCollation, boolean inPrimaryKey) {
+    TypeName typeName = spec.type();
+    name = spec.name();
+    type =
+        TypeNames.resolve(
+            typeName.name(),
+            typeName.arguments(),
+            typeName.unsigned(),
+            typeName.members(),
+            resolveCollation(typeName.characterSet(), typeName.collation(), tableCollation));
+    if (inPrimaryKey && Boolean.TRUE.equals(spec.nullable())) {
+      throw SqlError.NULLABLE_PRIMARY_KEY.toException(
+          "Column '" + name + "' is part of the PRIMARY KEY and must be NOT NULL");
+    }
+    autoIncrement = spec.autoIncrement();
+    nullable = !inPrimaryKey && !autoIncrement && !Boolean.FALSE.equals(spec.nullable());
+    onUpdateCurrentTimestamp = spec.updatedToCurrentTimestamp();
+    comment = Names.checkComment(spec.comment());
+    if (autoIncrement && !isInteger(type)) {
+      throw SqlError.INVALID_COLUMN_SPECIFIER.toException(
+          "AUTO_INCREMENT column '" + name + "' must have an integer type");
+    }
+    if (onUpdateCurrentTimestamp && !hasDateAndTime()) {
+      throw SqlError.INVALID_ON_UPDATE.toException(
+          "Invalid ON UPDATE clause for '" + name + "' column");
+    }
+    setDefault(spec.defaultValue());
+  }
+
+  static Collation resolveCollation(DdlStatement.Options options, Collation inherited) {
+    return resolveCollation(options.characterSet(), options.collation(), inherited);
+  }
+
+  private static Collation resolveCollation(
+      @Nullable String characterSet, @Nullable String collation, Collation inherited) {
+    Collation implied = characterSet == null ? inherited : Collation.forCharacterSet(characterSet);
+    return collation == null ? implied : Collation.forName(collation);
+  }
+
+  ColumnBuilder setName(String newName) {
+    name = newName;
+    return this;
+  }
+
+  ColumnBuilder setDefault(@Nullable Expression expression) {
+    defaultValue = null;
+    if (expression == null) {
+      defaultKind = DefaultKind.NONE;
+    } else if (autoIncrement) {
+      throw createInvalidDefaultError("an AUTO_INCREMENT column has none");
+    } else if (expression instanceof Expression.Call call
+        && call.name().equals("CURRENT_TIMESTAMP")) {
+      boolean matchesPrecision =
+          call.arguments().isEmpty()
+              || call.arguments().equals(List.of(Literal.ofLong(type.scale())));
+      if (!hasDateAndTime() || !matchesPrecision) {
+        throw createInvalidDefaultError(
+            "CURRENT_TIMESTAMP needs a DATETIME or TIMESTAMP of the same precision");
+      }
+      defaultKind = DefaultKind.CURRENT_TIMESTAMP;
+    } else {
+      BoundExpression constant = new Binder(CONSTANT_SCOPE, true).bindAssignment(expression, type);
+      try {
+        defaultValue = build().convertValue(constant.evaluate(Row.EMPTY, new Object[0]));
+      } catch (DatabaseException error) {
+        throw createInvalidDefaultError(error.getMessage());
+      }
+      defaultKind = DefaultKind.VALUE;
+    }
+    return this;
+  }
+
+  /** Fixes the value that existing rows read for this new column, as MySQL would fill them. */
+  ColumnBuilder fillExistingRows() {
+    if (autoIncrement) {
+      throw SqlError.unsupported("adding an AUTO_INCREMENT column to a table");
+    }
+    Object value =
+        switch (defaultKind) {
+          case VALUE -> defaultValue;
+          case CURRENT_TIMESTAMP -> LocalDateTime.now(ZoneOffset.UTC).withNano(0);
+          case NONE -> nullable ? null : getImplicitDefault();
+        };
+    absentValue = defaultKind == DefaultKind.VALUE ? value : build().convertValue(value);
+    return this;
+  }
+
+  /** Takes over the rows of {@code previous}, which is possible if none must be read or written. */
+  ColumnBuilder replaceColumn(ColumnDefinition previous) {
+    if (!isWideningOf(previous.type())
+        || (previous.nullable() && !nullable)
+        || (autoIncrement && !previous.autoIncrement())) {
+      throw SqlError.unsupported(
+          "this change of column '%s', which would check or rewrite every row"
+              .formatted(previous.name()));
+    }
+    absentValue = previous.absentValue();
+    return this;
+  }
+
+  ColumnDefinition build() {
+    return new ColumnDefinition(
+        Names.checkName(name, SqlError.INVALID_COLUMN_NAME, "column"),
+        type,
+        nullable,
+        defaultKind,
+        defaultValue,
+        autoIncrement,
+        onUpdateCurrentTimestamp,
+        comment,
+        absentValue);
+  }
+
+  private boolean isWideningOf(SqlType previous) {
+    if (isInteger(type) && isInteger(previous)) {
+      return type.unsigned() == previous.unsigned()
+          ? type.getBitCount() >= previous.getBitCount()
+          : previous.unsigned() && type.getBitCount() > previous.getBitCount();
+    }
+    boolean sameEncoding =
+        type.kind() == previous.kind()
+            && type.scale() == previous.scale()
+            && type.unsigned() == previous.unsigned()
+            && type.collation() == previous.collation();
+    // BINARY values are padded to the column's length, and an ENUM key is the member's index.
+    return sameEncoding
+        && (type.kind() == TypeKind.BINARY
+            ? type.length() == previous.length()
+            : type.length() >= previous.length())
+        && Collections.indexOfSubList(type.enumValues(), previous.enumValues()) == 0;
+  }
+
+  private Object getImplicitDefault() {
+    if (type.kind() == TypeKind.JSON || type.getFamily() == TypeFamily.DATETIME) {
+      throw SqlError.unsupported(
+          "adding the NOT NULL " + type.toSql() + " column '" + name + "' without a DEFAULT");
+    }
+    return type.kind() == TypeKind.ENUM
+        ? type.enumValues().getFirst()
+        : type.getFamily().isStringOrBytes() ? "" : (Object) 0L;
+  }
+
+  private boolean hasDateAndTime() {
+    return type.kind() == TypeKind.DATETIME || type.kind() == TypeKind.TIMESTAMP;
+  }
+
+  private static boolean isInteger(SqlType type) {
+    return type.getFamily() == TypeFamily.INTEGER && type.kind() != TypeKind.BIT;
+  }
+
+  private DatabaseException createInvalidDefaultError(String reason) {
+    return SqlError.INVALID_DEFAULT.toException(
+        "Invalid default value for '" + name + "': " + reason);
+  }
+}

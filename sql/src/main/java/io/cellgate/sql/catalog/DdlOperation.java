@@ -1,0 +1,103 @@
+package io.cellgate.sql.catalog;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.runtime.Callback;
+import io.cellgate.core.runtime.EventLoop;
+import io.cellgate.core.shard.Cluster;
+import io.cellgate.core.shard.Transaction;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+
+/** The transactions of one DDL statement: it retries them, and closes them on cancellation. */
+final class DdlOperation {
+  private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
+  private static final long RETRY_TIMEOUT_NANOS = SECONDS.toNanos(40);
+
+  private final Cluster cluster;
+  private final EventLoop loop;
+  private final Set<Transaction> openTransactions = new LinkedHashSet<>();
+  private boolean cancelled;
+
+  DdlOperation(Cluster cluster, EventLoop loop) {
+    this.cluster = cluster;
+    this.loop = loop;
+  }
+
+  int getShardCount() {
+    return cluster.getShardCount();
+  }
+
+  /**
+   * Runs {@code body} in a new transaction, and again while it fails with one of {@code
+   * retryableErrors}, for longer than a failover takes.
+   */
+  <T> void runTransaction(
+      long minPosition,
+      List<ClusterError> retryableErrors,
+      BiConsumer<Transaction, Callback<T>> body,
+      Callback<T> callback) {
+    new Attempts<>(minPosition, retryableErrors, body, callback).start();
+  }
+
+  /** Makes every running and later transaction fail with INTERRUPTED, unless it has committed. */
+  void cancel() {
+    cancelled = true;
+    List.copyOf(openTransactions).forEach(Transaction::close);
+  }
+
+  private final class Attempts<T> {
+    private final long deadlineNanos = loop.nanoTime() + RETRY_TIMEOUT_NANOS;
+    private final long minPosition;
+    private final List<ClusterError> retryableErrors;
+    private final BiConsumer<Transaction, Callback<T>> body;
+    private final Callback<T> callback;
+
+    Attempts(
+        long minPosition,
+        List<ClusterError> retryableErrors,
+        BiConsumer<Transaction, Callback<T>> body,
+        Callback<T> callback) {
+      this.minPosition = minPosition;
+      this.retryableErrors = retryableErrors;
+      this.body = body;
+      this.callback = callback;
+    }
+
+    void start() {
+      if (cancelled) {
+        callback.onFailure(ClusterError.INTERRUPTED.toException("Query execution was interrupted"));
+        return;
+      }
+      Transaction transaction = Sessions.beginTransaction(cluster, minPosition);
+      openTransactions.add(transaction);
+      body.accept(
+          transaction,
+          Sessions.closeBefore(
+              transaction,
+              Callback.of(
+                  result -> {
+                    openTransactions.remove(transaction);
+                    callback.onSuccess(result);
+                  },
+                  error -> {
+                    openTransactions.remove(transaction);
+                    retryOrFail(error);
+                  })));
+    }
+
+    private void retryOrFail(DatabaseException error) {
+      if (retryableErrors.stream().anyMatch(error::hasCode)
+          && loop.nanoTime() - deadlineNanos < 0) {
+        loop.schedule(loop.getRandom().nextLong(RETRY_DELAY_NANOS), this::start);
+      } else {
+        callback.onFailure(error);
+      }
+    }
+  }
+}

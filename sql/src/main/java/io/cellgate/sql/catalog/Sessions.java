@@ -1,0 +1,45 @@
+package io.cellgate.sql.catalog;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.cellgate.core.runtime.Callback;
+import io.cellgate.core.shard.Cluster;
+import io.cellgate.core.shard.ShardRequest;
+import io.cellgate.core.shard.ShardSession;
+import io.cellgate.core.shard.Transaction;
+import java.util.List;
+
+/** Steps that the catalog's short transactions share. */
+final class Sessions {
+  private static final long LOCK_WAIT_TIMEOUT_NANOS = SECONDS.toNanos(30);
+
+  private Sessions() {}
+
+  static Transaction beginTransaction(Cluster cluster, long minPosition) {
+    return cluster.beginTransaction(minPosition, LOCK_WAIT_TIMEOUT_NANOS);
+  }
+
+  /** Returns a callback that closes {@code session} and then calls {@code callback}. */
+  static <T> Callback<T> closeBefore(ShardSession session, Callback<T> callback) {
+    return Callback.of(
+        result -> {
+          session.close();
+          callback.onSuccess(result);
+        },
+        error -> {
+          session.close();
+          callback.onFailure(error);
+        });
+  }
+
+  /** Runs a one-page program in a transaction of its own, and returns its output. */
+  static void executeAndCommit(
+      Transaction transaction, ShardRequest request, Callback<byte[]> callback) {
+    transaction.executeAndCommit(
+        List.of(request),
+        closeBefore(
+            transaction,
+            Callback.of(
+                pages -> callback.onSuccess(pages.getFirst().output()), callback::onFailure)));
+  }
+}

@@ -1,0 +1,189 @@
+package io.cellgate.sql.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cellgate.sql.SqlError;
+import io.cellgate.sql.ast.DdlStatement;
+import io.cellgate.sql.ast.TableName;
+import io.cellgate.sql.schema.IndexDefinition;
+import io.cellgate.sql.schema.TableDefinition;
+import io.cellgate.sql.type.Collation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Applies one DDL statement to a catalog. */
+final class StatementEditor {
+  private final CatalogEditor editor;
+  private final CatalogObjects objects;
+  private final @Nullable String currentDatabase;
+  private final AccountEditor accounts;
+
+  StatementEditor(CatalogEditor editor, @Nullable String currentDatabase, String currentUser) {
+    this.editor = editor;
+    this.objects = editor.getObjects();
+    this.currentDatabase = currentDatabase;
+    this.accounts = new AccountEditor(objects, currentUser);
+  }
+
+  /** Returns the indexes that still need a backfill. */
+  Optional<IndexBuild> applyStatement(DdlStatement statement) {
+    switch (statement) {
+      case DdlStatement.CreateDatabase create -> createDatabase(create);
+      case DdlStatement.AlterDatabase alter -> {
+        Database database = editor.getDatabase(resolveDatabase(alter.name()));
+        objects.putDatabase(
+            new Database(
+                database.name(),
+                ColumnBuilder.resolveCollation(alter.options(), database.collation())));
+      }
+      case DdlStatement.DropDatabase drop -> dropDatabase(drop);
+      case DdlStatement.CreateTable create -> createTable(create);
+      case DdlStatement.CreateTableLike create -> {
+        CatalogTable source = getTable(create.source());
+        if (isCreatable(create.table(), create.ifNotExists())) {
+          TableBuilder copy = TableBuilder.createEmptyCopy(source, editor.allocateTableId());
+          copy.rename(resolveDatabase(create.table().database()), create.table().name());
+          editor.putTable(copy);
+        }
+      }
+      case DdlStatement.DropTables drop ->
+          drop.tables().forEach(name -> dropTable(name, drop.ifExists()));
+      case DdlStatement.TruncateTable truncate -> {
+        CatalogTable table = getTable(truncate.table());
+        objects.tables.remove(table.definition().id());
+        editor.putTable(TableBuilder.createEmptyCopy(table, editor.allocateTableId()));
+      }
+      case DdlStatement.RenameTables rename -> rename.renames().forEach(this::renameTable);
+      case DdlStatement.AlterTable alter -> {
+        return alterTable(alter);
+      }
+      case DdlStatement.CreateUser create -> accounts.createUser(create);
+      case DdlStatement.AlterUser alter -> accounts.alterUser(alter);
+      case DdlStatement.DropUsers drop -> accounts.dropUsers(drop);
+      case DdlStatement.Grant grant -> accounts.grantLevel(grant);
+      case DdlStatement.Revoke revoke -> accounts.revokeLevel(revoke);
+      case DdlStatement.FlushPrivileges _ -> {}
+    }
+    return Optional.empty();
+  }
+
+  private void createDatabase(DdlStatement.CreateDatabase create) {
+    String name =
+        Names.checkName(resolveDatabase(create.name()), SqlError.INVALID_DATABASE_NAME, "database");
+    if (!objects.databases.containsKey(name)) {
+      CatalogEditor.checkObjectCount(objects.databases, "databases");
+      objects.putDatabase(
+          new Database(name, ColumnBuilder.resolveCollation(create.options(), Collation.DEFAULT)));
+    } else if (!create.ifNotExists()) {
+      throw SqlError.DATABASE_EXISTS.toException(
+          "Can't create database '" + name + "'; database exists");
+    }
+  }
+
+  private void dropDatabase(DdlStatement.DropDatabase drop) {
+    String name = resolveDatabase(drop.name());
+    if (objects.databases.remove(name) == null && !drop.ifExists()) {
+      throw SqlError.DROP_UNKNOWN_DATABASE.toException(
+          "Can't drop database '" + name + "'; database doesn't exist");
+    }
+    objects.tables.values().removeIf(table -> table.definition().database().equals(name));
+  }
+
+  private void createTable(DdlStatement.CreateTable create) {
+    if (isCreatable(create.table(), create.ifNotExists())) {
+      Database database = editor.getDatabase(resolveDatabase(create.table().database()));
+      editor.putTable(TableBuilder.createTable(editor.allocateTableId(), database, create));
+    }
+  }
+
+  private boolean isCreatable(TableName name, boolean ifNotExists) {
+    if (ifNotExists && findTable(name) != null) {
+      return false;
+    }
+    checkUnusedName(name);
+    CatalogEditor.checkObjectCount(objects.tables, "tables");
+    return true;
+  }
+
+  private void checkUnusedName(TableName name) {
+    editor.getDatabase(resolveDatabase(name.database()));
+    if (findTable(name) != null) {
+      throw SqlError.TABLE_EXISTS.toException("Table '" + name.name() + "' already exists");
+    }
+  }
+
+  private void dropTable(TableName name, boolean ifExists) {
+    CatalogTable table = findTable(name);
+    if (table != null) {
+      objects.tables.remove(table.definition().id());
+    } else if (!ifExists) {
+      throw SqlError.DROP_UNKNOWN_TABLE.toException(
+          "Unknown table '" + resolveDatabase(name.database()) + "." + name.name() + "'");
+    }
+  }
+
+  private void renameTable(DdlStatement.Rename rename) {
+    TableBuilder builder = new TableBuilder(getTable(rename.source()));
+    renameTable(builder, rename.target());
+    editor.putTable(builder);
+  }
+
+  private void renameTable(TableBuilder builder, TableName target) {
+    checkUnusedName(target);
+    builder.rename(resolveDatabase(target.database()), target.name());
+  }
+
+  private Optional<IndexBuild> alterTable(DdlStatement.AlterTable alter) {
+    if (alter.ifExists() && findTable(alter.table()) == null) {
+      return Optional.empty();
+    }
+    CatalogTable table = getTable(alter.table());
+    TableBuilder builder = new TableBuilder(table);
+    // As in MySQL, a key can name a column that a later clause adds, or a key that one drops.
+    List<DdlStatement.AddKey> addedKeys = new ArrayList<>();
+    for (DdlStatement.Alteration alteration : alter.alterations()) {
+      switch (alteration) {
+        case DdlStatement.AddColumn add -> builder.addColumn(add);
+        case DdlStatement.ChangeColumn change ->
+            builder.changeColumn(change.name(), change.column());
+        case DdlStatement.RenameColumn rename ->
+            builder.renameColumn(rename.name(), rename.newName());
+        case DdlStatement.SetColumnDefault set ->
+            builder.setColumnDefault(set.name(), set.defaultValue());
+        case DdlStatement.AddKey add -> addedKeys.add(add);
+        case DdlStatement.DropKey drop -> builder.dropKey(drop.name(), drop.ifExists());
+        case DdlStatement.RenameTo rename -> renameTable(builder, rename.target());
+        case DdlStatement.SetOptions set -> builder.setOptions(set.options());
+      }
+    }
+    addedKeys.forEach(add -> builder.addKey(add.key(), add.ifNotExists()));
+    editor.putTable(builder);
+    TableDefinition altered =
+        requireNonNull(objects.tables.get(table.definition().id())).definition();
+    List<IndexDefinition> added =
+        altered.indexes().stream().filter(index -> index.id() >= table.nextIndexId()).toList();
+    return added.isEmpty() ? Optional.empty() : Optional.of(new IndexBuild(altered, added));
+  }
+
+  private @Nullable CatalogTable findTable(TableName name) {
+    return editor.findTable(resolveDatabase(name.database()), name.name());
+  }
+
+  private CatalogTable getTable(TableName name) {
+    CatalogTable table = findTable(name);
+    if (table == null) {
+      throw Catalog.createUnknownTableError(resolveDatabase(name.database()), name.name());
+    }
+    return table;
+  }
+
+  private String resolveDatabase(@Nullable String database) {
+    String name = Catalog.resolveDatabaseName(database, currentDatabase);
+    if (Catalog.isInformationSchema(name)) {
+      throw SqlError.DATABASE_ACCESS_DENIED.toException("Database '" + name + "' is read-only");
+    }
+    return name;
+  }
+}

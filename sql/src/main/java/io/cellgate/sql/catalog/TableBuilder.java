@@ -1,0 +1,271 @@
+package io.cellgate.sql.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cellgate.sql.SqlError;
+import io.cellgate.sql.ast.DdlStatement;
+import io.cellgate.sql.ast.DdlStatement.ColumnSpec;
+import io.cellgate.sql.ast.DdlStatement.KeyKind;
+import io.cellgate.sql.ast.DdlStatement.KeySpec;
+import io.cellgate.sql.ast.Expression;
+import io.cellgate.sql.schema.ColumnDefinition;
+import io.cellgate.sql.schema.IndexDefinition;
+import io.cellgate.sql.schema.TableDefinition;
+import io.cellgate.sql.type.Collation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** A table definition while it is created or altered. */
+final class TableBuilder {
+  private final long id;
+  private final @Nullable CatalogTable original;
+  private final List<ColumnDefinition> columns = new ArrayList<>();
+  private final List<IndexDefinition> indexes = new ArrayList<>();
+  private String database;
+  private String name;
+  private Collation collation;
+  private String comment = "";
+  private int shardKeyColumn;
+  private int nextIndexId = IndexDefinition.PRIMARY_ID + 1;
+  private long autoIncrementStart = 1;
+
+  /** Starts an alteration of {@code table}. */
+  TableBuilder(CatalogTable table) {
+    this(table.definition().id(), table, table.definition());
+    nextIndexId = table.nextIndexId();
+    autoIncrementStart = table.autoIncrementStart();
+  }
+
+  private TableBuilder(long id, @Nullable CatalogTable original, TableDefinition template) {
+    this.id = id;
+    this.original = original;
+    database = template.database();
+    name = template.name();
+    collation = template.collation();
+    comment = template.comment();
+    shardKeyColumn = template.shardKeyColumn();
+    columns.addAll(template.columns());
+    indexes.addAll(template.indexes());
+  }
+
+  /** Returns a table like {@code source}, without its rows and its unfinished indexes. */
+  static TableBuilder createEmptyCopy(CatalogTable source, long id) {
+    TableBuilder builder = new TableBuilder(id, null, source.definition());
+    builder.nextIndexId = source.nextIndexId();
+    builder.removeIndexes(index -> !index.readable());
+    return builder;
+  }
+
+  static TableBuilder createTable(long id, Database database, DdlStatement.CreateTable create) {
+    TableBuilder builder =
+        new TableBuilder(
+            id,
+            null,
+            new TableDefinition(
+                id,
+                database.name(),
+                create.table().name(),
+                List.of(),
+                List.of(),
+                0,
+                database.collation(),
+                ""));
+    builder.setOptions(create.options());
+    KeySpec primaryKey =
+        create.keys().stream()
+            .filter(key -> key.kind() == KeyKind.PRIMARY)
+            .findFirst()
+            .orElseThrow(() ->
+                SqlError.PRIMARY_KEY_REQUIRED.toException(
+                    "Table '" + builder.name + "' needs a PRIMARY KEY"));
+    for (ColumnSpec column : create.columns()) {
+      boolean inPrimaryKey =
+          primaryKey.columns().stream().anyMatch(column.name()::equalsIgnoreCase);
+      builder.appendColumn(new ColumnBuilder(column, builder.collation, inPrimaryKey));
+    }
+    builder.indexes.add(IndexDefinition.ofPrimaryKey(builder.resolveKeyColumns(primaryKey)));
+    List<KeySpec> secondaryKeys = new ArrayList<>(create.keys());
+    secondaryKeys.remove(primaryKey);
+    secondaryKeys.forEach(key -> builder.addKey(key, false));
+    builder.markReadable(_ -> true);
+    String shardColumn =
+        Objects.requireNonNullElse(create.shardColumn(), primaryKey.columns().getFirst());
+    builder.shardKeyColumn = builder.findColumn(shardColumn);
+    if (builder.shardKeyColumn < 0) {
+      throw SqlError.UNKNOWN_SHARD_COLUMN.toException(
+          "Unknown column '" + shardColumn + "' in PARTITION BY");
+    }
+    return builder;
+  }
+
+  void rename(String newDatabase, String newName) {
+    database = newDatabase;
+    name = newName;
+  }
+
+  void setOptions(DdlStatement.Options options) {
+    collation = ColumnBuilder.resolveCollation(options, collation);
+    comment = Names.checkComment(Objects.requireNonNullElse(options.comment(), comment));
+    autoIncrementStart =
+        Math.max(autoIncrementStart, Objects.requireNonNullElse(options.autoIncrement(), 1L));
+  }
+
+  void addColumn(DdlStatement.AddColumn add) {
+    if (add.ifNotExists() && findColumn(add.column().name()) >= 0) {
+      return;
+    }
+    String afterColumn = add.afterColumn();
+    if (afterColumn != null && getColumnIndex(afterColumn) != columns.size() - 1) {
+      throw SqlError.unsupported("adding a column before existing columns");
+    }
+    appendColumn(new ColumnBuilder(add.column(), collation, false).fillExistingRows());
+  }
+
+  void changeColumn(String columnName, ColumnSpec spec) {
+    int column = getColumnIndex(columnName);
+    boolean inPrimaryKey = indexes.getFirst().columns().contains(column);
+    columns.set(
+        column,
+        new ColumnBuilder(spec, collation, inPrimaryKey)
+            .replaceColumn(columns.get(column))
+            .build());
+  }
+
+  void renameColumn(String columnName, String newName) {
+    int column = getColumnIndex(columnName);
+    columns.set(column, new ColumnBuilder(columns.get(column)).setName(newName).build());
+  }
+
+  void setColumnDefault(String columnName, @Nullable Expression defaultValue) {
+    int column = getColumnIndex(columnName);
+    columns.set(column, new ColumnBuilder(columns.get(column)).setDefault(defaultValue).build());
+  }
+
+  /** Adds a write-only index. It replaces an unfinished one of the same name. */
+  void addKey(KeySpec key, boolean ifNotExists) {
+    if (key.kind() == KeyKind.PRIMARY) {
+      throw SqlError.MULTIPLE_PRIMARY_KEYS.toException("Multiple primary key defined");
+    }
+    List<Integer> keyColumns = resolveKeyColumns(key);
+    String indexName = key.name() == null ? generateIndexName(keyColumns) : key.name();
+    IndexDefinition existing = findIndex(indexName);
+    if (existing != null && isUnfinished(existing)) {
+      indexes.remove(existing);
+    } else if (existing != null && existing.isPrimary()) {
+      throw SqlError.INVALID_INDEX_NAME.toException("Incorrect index name '" + indexName + "'");
+    } else if (existing != null) {
+      if (ifNotExists) {
+        return;
+      }
+      throw SqlError.DUPLICATE_INDEX.toException("Duplicate key name '" + indexName + "'");
+    }
+    indexes.add(
+        new IndexDefinition(
+            nextIndexId++,
+            Names.checkName(indexName, SqlError.INVALID_INDEX_NAME, "index"),
+            keyColumns,
+            key.kind() == KeyKind.UNIQUE,
+            false));
+    TableRules.checkIndexCount(indexes.size());
+  }
+
+  void dropKey(String indexName, boolean ifExists) {
+    IndexDefinition index = findIndex(indexName);
+    if (index != null && index.isPrimary()) {
+      throw SqlError.unsupported("dropping the primary key");
+    }
+    if (!indexes.remove(index) && !ifExists) {
+      throw SqlError.DROP_UNKNOWN_KEY.toException(
+          "Can't DROP '" + indexName + "'; check that the key exists");
+    }
+  }
+
+  void markReadable(Predicate<IndexDefinition> selector) {
+    indexes.replaceAll(index ->
+        selector.test(index)
+            ? new IndexDefinition(index.id(), index.name(), index.columns(), index.unique(), true)
+            : index);
+  }
+
+  void removeIndexes(Predicate<IndexDefinition> selector) {
+    indexes.removeIf(selector);
+  }
+
+  /** Validates the table. It gets {@code version} unless it is unchanged. */
+  CatalogTable build(long version) {
+    TableDefinition definition = createDefinition();
+    TableRules.checkTable(definition);
+    boolean unchanged =
+        original != null
+            && original.definition().equals(definition)
+            && original.autoIncrementStart() == autoIncrementStart;
+    return unchanged
+        ? requireNonNull(original)
+        : new CatalogTable(definition, version, nextIndexId, autoIncrementStart);
+  }
+
+  private TableDefinition createDefinition() {
+    return new TableDefinition(
+        id, database, name, columns, indexes, shardKeyColumn, collation, comment);
+  }
+
+  private void appendColumn(ColumnBuilder column) {
+    columns.add(column.build());
+    TableRules.checkColumnCount(columns.size());
+  }
+
+  /** Returns whether an earlier statement is building {@code index}, or stopped building it. */
+  private boolean isUnfinished(IndexDefinition index) {
+    return original != null && !index.readable() && index.id() < original.nextIndexId();
+  }
+
+  private String generateIndexName(List<Integer> keyColumns) {
+    String baseName = columns.get(keyColumns.getFirst()).name();
+    for (int suffix = 1; ; suffix++) {
+      String candidate = suffix == 1 ? baseName : baseName + "_" + suffix;
+      IndexDefinition existing = findIndex(candidate);
+      if (existing == null || (isUnfinished(existing) && existing.columns().equals(keyColumns))) {
+        return candidate;
+      }
+    }
+  }
+
+  private List<Integer> resolveKeyColumns(KeySpec key) {
+    List<Integer> keyColumns = new ArrayList<>();
+    for (String columnName : key.columns()) {
+      int column = findColumn(columnName);
+      if (column < 0) {
+        throw SqlError.UNKNOWN_KEY_COLUMN.toException(
+            "Key column '" + columnName + "' doesn't exist in table");
+      }
+      if (keyColumns.contains(column)) {
+        throw TableRules.createDuplicateColumnError(columnName);
+      }
+      keyColumns.add(column);
+    }
+    return keyColumns;
+  }
+
+  private @Nullable IndexDefinition findIndex(String indexName) {
+    return indexes.stream()
+        .filter(index -> index.name().equalsIgnoreCase(indexName))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private int findColumn(String columnName) {
+    return createDefinition().findColumn(columnName);
+  }
+
+  private int getColumnIndex(String columnName) {
+    int column = findColumn(columnName);
+    if (column < 0) {
+      throw SqlError.UNKNOWN_COLUMN.toException(
+          "Unknown column '" + columnName + "' in '" + name + "'");
+    }
+    return column;
+  }
+}
