@@ -14,7 +14,8 @@ import java.util.List;
  *
  * @param disk a directory that only this log uses
  * @param mirror a directory that only this log uses, that outlives the process but not the boot
- *     (tmpfs), and that is never backed up or restored
+ *     (tmpfs), and that is never backed up or restored; its age is measured on {@code loop}'s
+ *     clock, which on Linux is the same for all processes of a boot
  */
 public record ReplicationEnvironment(
     Topology topology,

@@ -60,6 +60,10 @@ final class LogInvariants {
       commits.add(new Commit(null, 0));
     }
     commits.add(new Commit(state, scheduler.getTime()));
+    if (copies.stream().filter(copy -> copy.syncedPositions.contains(entry.position())).count()
+        < 3) {
+      throw new InvariantViolation("Durability", entry + " is synced on fewer than three disks");
+    }
     Map.Entry<Long, Long> snapshot = highestSnapshotByTerm.lowerEntry(entry.term());
     if (snapshot != null && entry.position() <= snapshot.getValue()) {
       throw new InvariantViolation("SnapshotsStayClosed", entry + " is below snapshot " + snapshot);

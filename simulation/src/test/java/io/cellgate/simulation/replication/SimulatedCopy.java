@@ -11,6 +11,8 @@ import io.cellgate.simulation.replication.ChecksumStateMachine.State;
 import io.cellgate.simulation.runtime.Machine;
 import io.cellgate.simulation.runtime.SimulatedDisk;
 import io.cellgate.simulation.runtime.SimulatedProcess;
+import java.util.HashSet;
+import java.util.Set;
 
 /** One copy of a {@link SimulatedShard}: its machine, its disks and its current process. */
 final class SimulatedCopy {
@@ -26,6 +28,9 @@ final class SimulatedCopy {
   PositionClock clock;
   Counters counters;
   int rebuildCount;
+
+  /** A superset of the positions of all entries that this copy has ever synced. */
+  final Set<Long> syncedPositions = new HashSet<>();
 
   private final SimulatedShard shard;
   private final NodeSpec spec;
@@ -68,7 +73,7 @@ final class SimulatedCopy {
             process,
             shard.network.attach(process),
             clock,
-            disk.attach(process, _ -> {}),
+            disk.attach(process, this::recordSyncedPositions),
             mirror.attach(process, _ -> {}),
             counters);
     stateMachine = new ChecksumStateMachine(this, process, clock, shard.invariants);
@@ -76,6 +81,17 @@ final class SimulatedCopy {
       log = stateMachine.start(RaftLog.createFactory(environment, shard.options, createCluster));
     } catch (LogCorruptedException exception) {
       handleException(process, exception);
+    }
+  }
+
+  private void recordSyncedPositions(byte[] bytes) {
+    long initialPosition = shard.topology.getInitialPosition();
+    long window = 0;
+    for (byte next : bytes) {
+      window = (window << Byte.SIZE) | (next & 0xFF);
+      if (window >= initialPosition && window < 10 * initialPosition) {
+        syncedPositions.add(window);
+      }
     }
   }
 

@@ -1,0 +1,176 @@
+package io.cellgate.replication.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellgate.replication.LogEntry;
+import io.cellgate.replication.ReplicatedLog;
+import io.cellgate.replication.consensus.RaftMessage.Acknowledgement;
+import io.cellgate.replication.consensus.RaftMessage.Append;
+import io.cellgate.replication.consensus.RaftMessage.Proof;
+import io.cellgate.replication.consensus.RaftMessage.Stamp;
+import io.cellgate.replication.consensus.RaftMessage.VoteKind;
+import io.cellgate.replication.consensus.RaftMessage.VoteRequest;
+import io.cellgate.replication.consensus.RaftMessage.VoteResponse;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The rules whose violation needs an interleaving too rare for random faults to find. */
+final class ConsensusTest {
+  @TempDir Path directory;
+  private ScriptedCopy node;
+
+  @BeforeEach
+  void createCopy() throws IOException {
+    node = new ScriptedCopy(directory.resolve("verified"), /* verified= */ true);
+  }
+
+  /** Delivers a whole log, whose entries have {@code entryTerms}, from the primary of a term. */
+  private void receiveLog(
+      long term, long commitIndex, long conditionalIndex, Proof proof, long... entryTerms) {
+    List<LogEntry> entries =
+        IntStream.rangeClosed(1, entryTerms.length)
+            .mapToObj(index -> new LogEntry(entryTerms[index - 1], index, index, new byte[0]))
+            .toList();
+    node.receive(1, new Append(term, 0, 0, 0, 0, commitIndex, conditionalIndex, proof, entries));
+  }
+
+  private Proof createProof(long index) {
+    return new Proof(new Stamp(node.copy.incarnation, 0), index);
+  }
+
+  private void grantVotes() {
+    VoteRequest request = node.takeSent(VoteRequest.class).getLast();
+    long voterTerm = node.log.getTerm();
+    for (int voter = 1; voter <= 2; voter++) {
+      node.receive(voter, new VoteResponse(voterTerm, request, true, Standing.VERIFIED));
+    }
+  }
+
+  /** Wins term 3 with a log of one uncommitted entry of term 1. */
+  private void winElection() {
+    receiveLog(2, 0, 0, null, 1);
+    node.syncLog();
+    node.advanceMillis(1000);
+    grantVotes();
+    grantVotes();
+    assertThat(node.consensus.getPrimaryIndex()).as("primary before the term's fsync").isNegative();
+    node.syncLog();
+    assertThat(node.consensus.getPrimaryIndex()).isZero();
+    node.syncLog();
+  }
+
+  private void acknowledge(long matchIndex) {
+    for (int sender = 1; sender <= 2; sender++) {
+      node.receive(
+          sender,
+          new Acknowledgement(
+              3, matchIndex, node.nanoTime(), new Stamp(0, 0), Standing.VERIFIED, false));
+    }
+  }
+
+  private void requestVote(int candidate, long term) {
+    node.receive(candidate, new VoteRequest(term, VoteKind.VOTE, 0, node.log.getLast()));
+  }
+
+  private long getCommittedIndex() {
+    return node.copy.getCommitted().index();
+  }
+
+  @Test
+  void majorityDoesNotCommitAnEntryOfAnEarlierTerm() {
+    winElection();
+    acknowledge(1);
+    assertThat(getCommittedIndex()).isZero();
+    acknowledge(2);
+    assertThat(getCommittedIndex()).isEqualTo(2);
+  }
+
+  @Test
+  void newPrimaryStartsALeaseAboveItsLastEntryEvenIfItsClockIsBehind() {
+    winElection();
+    assertThat(node.log.getLast().position()).isGreaterThan(1 + ReplicatedLog.LEASE_NANOS);
+  }
+
+  @Test
+  void leaseEndsBeforeThePromiseOfAFollowerWithAFasterClock() {
+    winElection();
+    assertThat(node.consensus.hasLease()).isFalse();
+    acknowledge(2);
+    node.advanceMillis(700);
+    assertThat(node.consensus.hasLease()).isTrue();
+    node.advanceMillis(25);
+    assertThat(node.consensus.hasLease()).isFalse();
+  }
+
+  @Test
+  void voteLeavesAfterItsFsyncAndIsNeverRepeated() {
+    requestVote(1, 5);
+    assertThat(node.takeSent(VoteResponse.class)).isEmpty();
+    node.syncLog();
+    requestVote(2, 5);
+    requestVote(1, 5);
+    assertThat(node.takeSent(VoteResponse.class))
+        .map(VoteResponse::granted)
+        .containsExactly(true, false, false);
+  }
+
+  @Test
+  void copyDoesNotVoteInATermWhosePrimaryItHasSeen() {
+    receiveLog(5, 0, 0, null);
+    node.syncLog();
+    node.advanceMillis(810);
+    requestVote(2, 5);
+    assertThat(node.takeSent(VoteResponse.class)).map(VoteResponse::granted).containsExactly(false);
+  }
+
+  @Test
+  void followerAcknowledgesAndCommitsNothingBeforeItsFirstFsyncInATerm() {
+    receiveLog(2, 1, 0, null, 2);
+    assertThat(node.takeSent(Acknowledgement.class).getLast().matchIndex()).isZero();
+    assertThat(getCommittedIndex()).isZero();
+    node.syncLog();
+    assertThat(node.takeSent(Acknowledgement.class).getLast().matchIndex()).isOne();
+    assertThat(getCommittedIndex()).isOne();
+  }
+
+  @Test
+  void followerInfersACommitOnlyForASyncedEntryOfTheCurrentTerm() {
+    receiveLog(3, 0, 0, null, 1);
+    node.syncLog();
+    receiveLog(3, 0, 2, null, 1, 3);
+    assertThat(getCommittedIndex()).isZero();
+    node.syncLog();
+    assertThat(getCommittedIndex()).isEqualTo(2);
+  }
+
+  @Test
+  void proofForAnEarlierProcessOrAReplacedEntryIsIgnored() {
+    receiveLog(2, 1, 0, new Proof(new Stamp(node.copy.incarnation + 1, 0), 1), 2);
+    node.syncLog();
+    receiveLog(2, 1, 0, createProof(2), 2, 2);
+    receiveLog(3, 2, 0, null, 2, 3);
+    node.syncLog();
+    assertThat(getCommittedIndex()).isEqualTo(2);
+    assertThat(node.provenIndexes).isEmpty();
+  }
+
+  @Test
+  void copyIsVerifiedOnlyOnceAProvenEntryIsCommittedWithoutItAndSynced() throws IOException {
+    node = new ScriptedCopy(directory.resolve("unverified"), /* verified= */ false);
+    receiveLog(2, 0, 1, createProof(1), 2);
+    node.syncLog();
+    assertThat(getCommittedIndex()).isZero();
+    receiveLog(3, 0, 0, null, 2);
+    node.syncLog();
+    receiveLog(3, 2, 0, createProof(2), 2, 3);
+    assertThat(node.provenIndexes).containsExactly(2L);
+    assertThat(node.copy.isVerified()).isFalse();
+    node.syncLog();
+    assertThat(node.copy.isVerified()).isTrue();
+  }
+}

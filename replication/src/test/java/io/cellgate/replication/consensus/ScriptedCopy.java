@@ -1,0 +1,140 @@
+package io.cellgate.replication.consensus;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.cellgate.core.position.PositionClock;
+import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.core.runtime.Counters;
+import io.cellgate.core.runtime.EventLoop;
+import io.cellgate.replication.EntryId;
+import io.cellgate.replication.ReplicatedLog;
+import io.cellgate.replication.ReplicationOptions;
+import io.cellgate.replication.disk.FileSystemDisk;
+import io.cellgate.replication.log.EntryLog;
+import io.cellgate.replication.log.LogIdentity;
+import io.cellgate.replication.log.LogWriter;
+import io.cellgate.replication.log.SegmentedLog;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** Copy 0 of five, in term 0. A test supplies its messages, its time and its fsyncs. */
+final class ScriptedCopy implements ConsensusHost, ReplicatedLog.Listener, EventLoop {
+  final EntryLog log;
+  final LocalCopy copy;
+  final Consensus consensus;
+  final List<Long> provenIndexes = new ArrayList<>();
+  private final List<RaftMessage> sent = new ArrayList<>();
+  private final LogWriter writer;
+  private final RandomGenerator random = new SplittableRandom(1);
+  private long now;
+
+  ScriptedCopy(Path directory, boolean verified) throws IOException {
+    ReplicationOptions options = ReplicationOptions.DEFAULT;
+    SegmentedLog segments =
+        new SegmentedLog(new FileSystemDisk(directory), new LogIdentity(1, 0), 4096, 1);
+    log = new EntryLog(segments, options, EntryId.NONE, /* createCluster= */ true);
+    writer = new LogWriter(this, log, segments, new Counters(), () -> {});
+    PositionClock clock = new PositionClock(() -> 0, 0);
+    copy = new LocalCopy(List.of("0", "1", "2", "3", "4"), 0, log, clock, this, this);
+    if (verified) {
+      copy.markVerified();
+    }
+    consensus = new Consensus(copy, options, new Counters());
+  }
+
+  void receive(int sender, RaftMessage message) {
+    consensus.onMessage(sender, message);
+    consensus.poll();
+  }
+
+  void syncLog() {
+    writer.flush();
+    consensus.poll();
+  }
+
+  void advanceMillis(long millis) {
+    now += MILLISECONDS.toNanos(millis);
+    consensus.poll();
+  }
+
+  /** Returns the messages of {@code type} sent since the last call, and discards the others. */
+  <T extends RaftMessage> List<T> takeSent(Class<T> type) {
+    List<T> messages = sent.stream().filter(type::isInstance).map(type::cast).toList();
+    sent.clear();
+    return messages;
+  }
+
+  @Override
+  public long nanoTime() {
+    return now;
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  @Override
+  public boolean isConnected(int peer) {
+    return true;
+  }
+
+  @Override
+  public boolean isWritable(int peer) {
+    return true;
+  }
+
+  @Override
+  public void send(int peer, RaftMessage message) {
+    sent.add(message);
+  }
+
+  @Override
+  public SnapshotTransfer sendSnapshot(int peer, long term) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public boolean isDiskStalled() {
+    return false;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public Cancellable schedule(long delayNanos, Runnable task) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public <T> void executeBlocking(Callable<T> work, Consumer<T> callback) {
+    try {
+      callback.accept(work.call());
+    } catch (Exception error) {
+      throw new AssertionError(error);
+    }
+  }
+
+  @Override
+  public void onCommit() {}
+
+  @Override
+  public void onElected(long term, long firstIndex) {}
+
+  @Override
+  public void onDeposed() {}
+
+  @Override
+  public void onFreshnessProof(long nanoTime, long index) {
+    provenIndexes.add(index);
+  }
+}
