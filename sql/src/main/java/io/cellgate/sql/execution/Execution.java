@@ -1,0 +1,36 @@
+package io.cellgate.sql.execution;
+
+import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.runtime.Callback;
+import io.cellgate.sql.plan.Operation;
+import io.cellgate.sql.plan.Plan;
+
+/** One run of a {@link Plan}. It belongs to the event loop of its {@link StatementEnvironment}. */
+public interface Execution {
+  /**
+   * Returns an execution that {@link #resume} starts. The caller owns the session: after a failure
+   * it rolls back to a savepoint or closes the session, and it decides whether to retry.
+   */
+  static Execution create(
+      Plan plan, ExecutionContext context, RowSink sink, Callback<StatementResult> callback) {
+    ExecutionContext complete = context.appendSessionValues(plan.sessionValues());
+    return switch (plan.operation()) {
+      case Operation.PointRead read -> new PointReadExecution(read, complete, sink, callback);
+      case Operation.Query query -> new QueryExecution(query, complete, sink, callback);
+      case Operation.Insert insert -> new InsertExecution(insert, complete, callback);
+      case Operation.Modify modify -> new ModifyExecution(modify, complete, callback);
+      case Operation.ModifyByKeys modify -> new ModifyByKeysExecution(modify, complete, callback);
+      case Operation.Explain explain ->
+          new ExplainExecution(explain.plan(), complete, sink, callback);
+    };
+  }
+
+  /** Starts, or continues after the sink was full. The callback can run before this returns. */
+  void resume();
+
+  /**
+   * Fails with {@code error} once the batch in flight, if any, has returned; closing the session
+   * interrupts that batch. If the batch commits, the statement succeeds all the same.
+   */
+  void cancel(DatabaseException error);
+}

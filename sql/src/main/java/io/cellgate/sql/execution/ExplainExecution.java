@@ -1,0 +1,166 @@
+package io.cellgate.sql.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.runtime.Callback;
+import io.cellgate.sql.SqlError;
+import io.cellgate.sql.plan.Operation;
+import io.cellgate.sql.plan.Plan;
+import io.cellgate.sql.plan.Route;
+import io.cellgate.sql.program.AccessPath;
+import io.cellgate.sql.program.Aggregation;
+import io.cellgate.sql.program.KeyCondition;
+import io.cellgate.sql.program.Projection;
+import io.cellgate.sql.program.TableScan;
+import io.cellgate.sql.schema.ShardHash;
+import io.cellgate.sql.schema.TableDefinition;
+import io.cellgate.sql.schema.TextRows;
+import io.cellgate.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Describes a plan, one row for each table, with the shards and copies that it would use now. */
+final class ExplainExecution extends StepwiseExecution {
+  private final Plan plan;
+  private final RowSink sink;
+  private long rowCount;
+
+  ExplainExecution(
+      Plan plan, ExecutionContext context, RowSink sink, Callback<StatementResult> callback) {
+    super(context, callback);
+    this.plan = plan;
+    this.sink = sink;
+  }
+
+  @Override
+  boolean runStep() {
+    switch (plan.operation()) {
+      case Operation.PointRead read ->
+          writeRow(
+              read.route().table(),
+              read.route().path(),
+              findShards(read.route()),
+              List.of("point read"));
+      case Operation.Query query -> describeQuery(query, List.of());
+      case Operation.Insert insert ->
+          writeRow(
+              insert.program().table().definition(), null, findShards(insert), List.of("insert"));
+      case Operation.Modify modify -> {
+        List<String> details = describeScan(modify.scan());
+        details.add("modify while scanning");
+        writeRow(
+            modify.route().table(), modify.route().path(), findShards(modify.route()), details);
+      }
+      case Operation.ModifyByKeys modify ->
+          describeQuery(modify.keyQuery(), List.of("modify by collected keys"));
+      case Operation.Explain _ -> throw SqlError.unsupported("EXPLAIN of EXPLAIN");
+    }
+    complete(StatementResult.ofQuery(rowCount));
+    return true;
+  }
+
+  private void describeQuery(Operation.Query query, List<String> finalSteps) {
+    Set<Integer> shards = query.inlineRows() == null ? findShards(query.route()) : Set.of();
+    List<TableScan> scans = query.program().scans();
+    for (int level = 0; level < scans.size(); level++) {
+      TableScan scan = scans.get(level);
+      List<String> details = describeScan(scan);
+      if (level == scans.size() - 1) {
+        details.addAll(describeSteps(query));
+        details.addAll(finalSteps);
+      }
+      writeRow(scan.getDefinition(), scan.path(), shards, details);
+    }
+  }
+
+  private static List<String> describeScan(TableScan scan) {
+    List<String> details = new ArrayList<>();
+    addIf(details, scan.outer(), "left join");
+    addIf(details, scan.path().descending(), "descending");
+    addIf(details, scan.indexOnly(), "index only");
+    addIf(details, !scan.filters().isEmpty() || !scan.joinConditions().isEmpty(), "filter");
+    return details;
+  }
+
+  private static List<String> describeSteps(Operation.Query query) {
+    List<String> steps = new ArrayList<>();
+    Projection projection = query.projection();
+    addIf(steps, query.program().locking(), "lock");
+    if (query.program().rowOutput() instanceof Aggregation aggregation) {
+      addIf(steps, aggregation.firstRowOnly(), "first row");
+      steps.add(aggregation.sorted() ? "streaming aggregate" : "aggregate");
+    }
+    addIf(steps, query.having() != null, "having");
+    addIf(steps, projection.sorted() && !projection.sortKeys().isEmpty(), "merge");
+    addIf(steps, projection.distinct(), "distinct");
+    addIf(steps, !projection.sorted(), query.limit() == null ? "sort" : "top-N sort");
+    addIf(steps, projection.sorted() && query.limit() != null, "limit");
+    return steps;
+  }
+
+  private static void addIf(List<String> details, boolean applies, String detail) {
+    if (applies) {
+      details.add(detail);
+    }
+  }
+
+  private static String describeAccess(AccessPath path) {
+    if (path.selectsSingleKeys()) {
+      return path.selectsAtMostOneRow() ? "key" : "keys";
+    }
+    return path.conditions().contains(KeyCondition.ALL_KEYS) ? "all" : "range";
+  }
+
+  private Set<Integer> findShards(Route route) {
+    return route.computeSpans(context.parameters(), context.getShardCount()).keySet();
+  }
+
+  /** A row whose shard key has yet to be generated can go to any shard. */
+  private Set<Integer> findShards(Operation.Insert insert) {
+    TableDefinition table = insert.program().table().definition();
+    int shardCount = context.getShardCount();
+    Set<Integer> shards = new TreeSet<>();
+    for (@Nullable Object[] values : InsertedRows.evaluateRows(insert, context)) {
+      Object shardKey = values[table.shardKeyColumn()];
+      if (shardKey == null) {
+        IntStream.range(0, shardCount).forEach(shards::add);
+        break;
+      }
+      shards.add(
+          ShardHash.getShard(table.getColumnType(table.shardKeyColumn()), shardKey, shardCount));
+    }
+    return shards;
+  }
+
+  private void writeRow(
+      TableDefinition table, @Nullable AccessPath path, Set<Integer> shards, List<String> details) {
+    StatementEnvironment environment = context.environment();
+    boolean usesPrimaries = plan.access() != Plan.Access.READ || environment.isReadingPrimaries();
+    Stream<String> copies =
+        shards.stream()
+            .map(shard -> environment.getCluster().findCopyId(shard, usesPrimaries))
+            .map(copyId -> Objects.requireNonNullElse(copyId, "unavailable"));
+    boolean isStored = path != null && plan.access() != Plan.Access.ROUTER;
+    ByteWriter row = new ByteWriter();
+    writeText(row, table.name());
+    writeText(row, isStored ? requireNonNull(path).index().name() : "");
+    writeText(row, isStored ? describeAccess(requireNonNull(path)) : "");
+    writeText(row, shards.stream().map(String::valueOf).collect(Collectors.joining(",")));
+    writeText(row, copies.collect(Collectors.joining(",")));
+    writeText(row, String.join("; ", details));
+    sink.writeRow(row.getBuffer(), 0, row.getSize());
+    rowCount++;
+  }
+
+  private static void writeText(ByteWriter row, String text) {
+    TextRows.writeValue(row, SqlType.STRING, text.isEmpty() ? null : text);
+  }
+}

@@ -1,0 +1,86 @@
+package io.cellgate.sql.execution;
+
+import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.sql.expression.BoundExpression;
+import io.cellgate.sql.plan.Operation;
+import io.cellgate.sql.program.Aggregation;
+import io.cellgate.sql.program.EncodedRow;
+import io.cellgate.sql.program.GroupTable;
+import io.cellgate.sql.program.Projection;
+import io.cellgate.sql.type.Row;
+import io.cellgate.sql.type.Values;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Merges partial groups, and returns the result rows of those that satisfy HAVING. If the input is
+ * sorted, a group is complete when the next one starts, so only two are in memory.
+ */
+final class GroupMerge implements RowSource {
+  private final RowSource input;
+  private final Aggregation aggregation;
+  private final Operation.Query query;
+  private final @Nullable Object[] parameters;
+  private final QueryMemory memory;
+  private final GroupTable groups;
+  private final ByteWriter scratch = new ByteWriter();
+  private long countedBytes;
+  private boolean inputFinished;
+
+  GroupMerge(
+      RowSource input,
+      Aggregation aggregation,
+      Operation.Query query,
+      @Nullable Object[] parameters,
+      QueryMemory memory) {
+    this.input = input;
+    this.aggregation = aggregation;
+    this.query = query;
+    this.parameters = parameters;
+    this.memory = memory;
+    groups = new GroupTable(aggregation);
+  }
+
+  @Override
+  public @Nullable EncodedRow pollRow() {
+    while (completeFirstGroup()) {
+      Row group = groups.removeFirstGroup();
+      countMemory();
+      BoundExpression having = query.having();
+      if (having == null || Values.isTrue(having.evaluate(group, parameters))) {
+        Projection projection = query.projection();
+        byte[] sortKey = projection.encodeSortKey(group, parameters, scratch);
+        return projection.encodeRow(sortKey, group, parameters, scratch);
+      }
+    }
+    return null;
+  }
+
+  @Override
+  public boolean isFinished() {
+    return inputFinished;
+  }
+
+  /** Reads input until the first group is complete, and returns whether there is such a group. */
+  private boolean completeFirstGroup() {
+    while (!inputFinished && !(aggregation.sorted() && groups.getGroupCount() > 1)) {
+      EncodedRow partialGroup = input.pollRow();
+      if (partialGroup != null) {
+        groups.mergePartialGroup(partialGroup);
+        countMemory();
+      } else if (!input.isFinished()) {
+        return false;
+      } else {
+        inputFinished = true;
+        if (aggregation.groupKeys().isEmpty() && groups.getGroupCount() == 0) {
+          groups.addEmptyGroup();
+        }
+      }
+    }
+    return groups.getGroupCount() > 0;
+  }
+
+  private void countMemory() {
+    memory.addBytes(groups.getRetainedBytes() - countedBytes);
+    countedBytes = groups.getRetainedBytes();
+  }
+}

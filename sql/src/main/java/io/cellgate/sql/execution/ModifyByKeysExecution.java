@@ -1,0 +1,73 @@
+package io.cellgate.sql.execution;
+
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.runtime.Callback;
+import io.cellgate.sql.plan.Operation;
+import io.cellgate.sql.plan.Route;
+import io.cellgate.sql.program.KeySpan;
+import io.cellgate.sql.schema.Keys;
+import io.cellgate.sql.schema.TableDefinition;
+import io.cellgate.sql.schema.TextRows;
+import io.cellgate.sql.type.Row;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the primary keys of the rows to update or delete, and then changes those rows in that
+ * order. If one of them changes in between, the transaction fails with a conflict.
+ */
+final class ModifyByKeysExecution extends WriteExecution implements RowSink {
+  private final Operation.ModifyByKeys modify;
+  private final Route route;
+  private final TableDefinition table;
+
+  /** The keys that are not yet in a request. */
+  private final Map<Integer, List<KeySpan>> keysByShard = new TreeMap<>();
+
+  private @Nullable QueryCursor cursor;
+
+  ModifyByKeysExecution(
+      Operation.ModifyByKeys modify, ExecutionContext context, Callback<StatementResult> callback) {
+    super(context, callback);
+    this.modify = modify;
+    route = modify.keyQuery().route();
+    table = route.table();
+  }
+
+  @Override
+  boolean prepareRequests() {
+    if (cursor == null) {
+      cursor = new QueryCursor(modify.keyQuery(), this, false);
+    }
+    cursor.transferRows(this);
+    if (!cursor.isFinished()) {
+      return false;
+    }
+    keysByShard.forEach((shard, keys) -> addScanRequest(shard, modify.encodedProgram(), keys));
+    return true;
+  }
+
+  @Override
+  public void writeRow(byte[] buffer, int offset, int length) {
+    ByteReader reader = new ByteReader(buffer, offset, length);
+    @Nullable Object[] values = new Object[table.columns().size()];
+    for (int column : table.getPrimaryKey().columns()) {
+      values[column] = TextRows.readValue(reader, table.getColumnType(column));
+    }
+    int shard = route.getShard(values[table.shardKeyColumn()], context.getShardCount());
+    List<KeySpan> keys = keysByShard.computeIfAbsent(shard, _ -> new ArrayList<>());
+    keys.add(KeySpan.ofKey(Keys.encodeKey(table, table.getPrimaryKey(), Row.of(values))));
+    if (keys.size() == getRowsPerRequest(table)) {
+      addScanRequest(shard, modify.encodedProgram(), keys);
+      keysByShard.remove(shard);
+    }
+  }
+
+  @Override
+  public boolean isFull() {
+    return false;
+  }
+}

@@ -1,0 +1,26 @@
+package io.cellgate.sql.execution;
+
+import io.cellgate.core.runtime.Callback;
+import io.cellgate.sql.plan.Operation;
+
+/** Runs an UPDATE or DELETE that changes rows as it finds them. */
+final class ModifyExecution extends WriteExecution {
+  private final Operation.Modify modify;
+
+  ModifyExecution(
+      Operation.Modify modify, ExecutionContext context, Callback<StatementResult> callback) {
+    super(context, callback);
+    this.modify = modify;
+  }
+
+  @Override
+  boolean prepareRequests() {
+    if (context.evaluateRowCount(modify.limit(), 1) > 0) {
+      modify
+          .route()
+          .computeSpans(context.parameters(), context.getShardCount())
+          .forEach((shard, spans) -> addScanRequest(shard, modify.encodedProgram(), spans));
+    }
+    return true;
+  }
+}

@@ -1,0 +1,142 @@
+package io.cellgate.sql.execution;
+
+import io.cellgate.core.runtime.EventLoop;
+import io.cellgate.core.shard.Page;
+import io.cellgate.core.shard.ShardRequest;
+import io.cellgate.sql.plan.EncodedProgram;
+import io.cellgate.sql.plan.Operation;
+import io.cellgate.sql.program.Aggregation;
+import io.cellgate.sql.program.EncodedRow;
+import io.cellgate.sql.program.PageLimits;
+import io.cellgate.sql.program.Projection;
+import io.cellgate.sql.program.ScanArguments;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The router's part of a query: it fetches pages and pulls their rows through its stages. */
+final class QueryCursor {
+  private final Operation.Query query;
+  private final StepwiseExecution execution;
+  private final boolean endsStatement;
+  private final List<ShardStream> streams = new ArrayList<>();
+  private final RowSource rows;
+  private final long offset;
+
+  /** OFFSET plus LIMIT. */
+  private final long endIndex;
+
+  private long rowIndex;
+  private boolean finished;
+
+  /** {@code endsStatement} is false if the rows are the input of a write, not a client's result. */
+  QueryCursor(Operation.Query query, StepwiseExecution execution, boolean endsStatement) {
+    this.query = query;
+    this.execution = execution;
+    this.endsStatement = endsStatement;
+    long absentLimit =
+        endsStatement ? execution.context.environment().getSelectLimit() : Long.MAX_VALUE;
+    long limit = execution.context.evaluateRowCount(query.limit(), absentLimit);
+    offset = execution.context.evaluateRowCount(query.offset(), 0);
+    endIndex = limit == 0 ? 0 : offset + Math.min(limit, Long.MAX_VALUE - offset);
+    openStreams();
+    rows = createStages();
+  }
+
+  /** Passes rows to {@code sink}, and returns false if it stopped because that is full. */
+  boolean transferRows(RowSink sink) {
+    while (rowIndex < endIndex) {
+      if (sink.isFull()) {
+        return false;
+      }
+      EncodedRow row = rows.pollRow();
+      if (row == null) {
+        if (rows.isFinished()) {
+          break;
+        }
+        fetchPages();
+        return true;
+      }
+      if (rowIndex++ >= offset) {
+        sink.writeRow(row.buffer(), row.offset(), row.length());
+      }
+    }
+    finished = true;
+    return true;
+  }
+
+  boolean isFinished() {
+    return finished;
+  }
+
+  long getRowCount() {
+    return Math.max(0, rowIndex - offset);
+  }
+
+  private void openStreams() {
+    ExecutionContext context = execution.context;
+    int shardCount = query.inlineRows() == null ? context.getShardCount() : 1;
+    var spansByShard = query.route().computeSpans(context.parameters(), shardCount);
+    PageLimits pageLimits = context.environment().getResources().getPageLimits(spansByShard.size());
+    EncodedProgram program = query.encodedProgram();
+    @Nullable Object[] parameters = program.selectParameters(context.parameters());
+    spansByShard.forEach((shard, spans) -> {
+      byte[] arguments = new ScanArguments(pageLimits, endIndex, spans, parameters).encode();
+      execution.memory.addBytes(arguments.length);
+      ShardRequest request = new ShardRequest(shard, program.bytes(), arguments, null);
+      streams.add(new ShardStream(request, execution.memory));
+    });
+  }
+
+  private RowSource createStages() {
+    Projection projection = query.projection();
+    RowSource source;
+    if (query.program().rowOutput() instanceof Aggregation aggregation) {
+      source = combineShards(aggregation.sorted());
+      source =
+          new GroupMerge(
+              source, aggregation, query, execution.context.parameters(), execution.memory);
+    } else {
+      source = combineShards(projection.sorted() && !projection.sortKeys().isEmpty());
+    }
+    if (projection.distinct()) {
+      source = new DistinctFilter(source, execution.memory);
+    }
+    return projection.sorted() ? source : new RowSort(source, endIndex, execution.memory);
+  }
+
+  private RowSource combineShards(boolean sorted) {
+    return sorted && streams.size() > 1 ? new ShardMerge(streams) : new ShardConcatenation(streams);
+  }
+
+  private void fetchPages() {
+    List<ShardStream> fetched = new ArrayList<>(streams.size());
+    List<ShardRequest> requests = new ArrayList<>(streams.size());
+    boolean isLast = endsStatement;
+    for (ShardStream stream : streams) {
+      ShardRequest request = stream.getRequestToSend();
+      if (request == null) {
+        isLast &= stream.hasLastPage();
+      } else {
+        fetched.add(stream);
+        requests.add(request);
+      }
+    }
+    Consumer<List<Page>> handler =
+        pages -> {
+          for (int index = 0; index < pages.size(); index++) {
+            fetched.get(index).addPage(pages.get(index));
+          }
+        };
+    NavigableMap<byte[], byte[]> inlineRows = query.inlineRows();
+    if (inlineRows == null) {
+      execution.sendBatch(requests, isLast, handler);
+    } else {
+      EventLoop loop = execution.context.environment().getLoop();
+      new InlineShard(inlineRows)
+          .execute(query.program(), requests.getFirst(), loop, execution.awaitResult(handler));
+    }
+  }
+}

@@ -1,0 +1,61 @@
+package io.cellgate.sql.execution;
+
+import io.cellgate.core.error.ClusterError;
+import io.cellgate.sql.SqlError;
+import io.cellgate.sql.program.PageLimits;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The page sizes and the query memory of one router. Thread-safe. */
+public final class QueryResources {
+  private static final long DEFAULT_QUERY_MEMORY_BYTES = 256L << 20;
+  private static final int HEAP_BYTES_PER_QUERY_BYTE = 3;
+
+  /** Pages get smaller as shards get more, so that a batch is at most this part of the limit. */
+  private static final int BATCHES_PER_QUERY_MEMORY = 16;
+
+  private final PageLimits pageLimits;
+  private final long queryMemoryBytes;
+  private final long totalMemoryBytes;
+  private final AtomicLong usedBytes = new AtomicLong();
+
+  /** {@code totalMemoryBytes} limits all statements together, and {@code queryMemoryBytes} each. */
+  public QueryResources(PageLimits pageLimits, long queryMemoryBytes, long totalMemoryBytes) {
+    this.pageLimits = pageLimits;
+    this.queryMemoryBytes = queryMemoryBytes;
+    this.totalMemoryBytes = totalMemoryBytes;
+  }
+
+  public static QueryResources createDefault() {
+    long totalBytes = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_QUERY_BYTE;
+    return new QueryResources(
+        PageLimits.DEFAULT, Math.min(DEFAULT_QUERY_MEMORY_BYTES, totalBytes / 2), totalBytes);
+  }
+
+  /** Returns the memory that running statements hold. */
+  public long getUsedBytes() {
+    return usedBytes.get();
+  }
+
+  /** Returns the limits of each page of a batch to {@code shardCount} shards. */
+  PageLimits getPageLimits(int shardCount) {
+    long share = queryMemoryBytes / BATCHES_PER_QUERY_MEMORY / Math.max(1, shardCount);
+    return new PageLimits(pageLimits.keyCount(), Math.clamp(share, 1, pageLimits.byteCount()));
+  }
+
+  /** Changes a statement's memory from {@code oldBytes}, or throws and leaves it as it was. */
+  void resizeReservation(long oldBytes, long newBytes) {
+    if (newBytes > queryMemoryBytes) {
+      throw SqlError.QUERY_MEMORY_EXCEEDED.toException(
+          ("The statement needs more than the %d bytes of query memory to sort, group or collect"
+                  + " rows; add a LIMIT or an index in that order")
+              .formatted(queryMemoryBytes));
+    }
+    long change = newBytes - oldBytes;
+    if (usedBytes.addAndGet(change) > totalMemoryBytes && change > 0) {
+      usedBytes.addAndGet(-change);
+      throw ClusterError.OVERLOADED.toException(
+          "Running statements hold all %d bytes of the router's query memory"
+              .formatted(totalMemoryBytes));
+    }
+  }
+}

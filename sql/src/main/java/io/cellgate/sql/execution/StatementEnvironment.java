@@ -1,0 +1,29 @@
+package io.cellgate.sql.execution;
+
+import io.cellgate.core.runtime.EventLoop;
+import io.cellgate.core.shard.Cluster;
+import io.cellgate.sql.catalog.AutoIncrementAllocator;
+import io.cellgate.sql.expression.SessionValue;
+import org.jspecify.annotations.Nullable;
+
+/** What the statements of one connection need from it and from its router. */
+public interface StatementEnvironment {
+  Cluster getCluster();
+
+  EventLoop getLoop();
+
+  AutoIncrementAllocator getAllocator();
+
+  QueryResources getResources();
+
+  @Nullable Object getSessionValue(SessionValue value);
+
+  /** Returns the row limit of a SELECT without LIMIT, or {@link Long#MAX_VALUE}. */
+  long getSelectLimit();
+
+  /** Returns whether a SELECT would now run on primaries. */
+  boolean isReadingPrimaries();
+
+  /** Returns whether inserting 0 into an AUTO_INCREMENT column stores 0. */
+  boolean isZeroAutoIncrementKept();
+}

@@ -1,0 +1,53 @@
+package io.cellgate.sql.plan;
+
+import io.cellgate.sql.expression.BoundExpression;
+import io.cellgate.sql.expression.Call;
+import io.cellgate.sql.expression.ColumnSlot;
+import io.cellgate.sql.expression.Operator;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Searches in bound expressions. */
+final class Expressions {
+  private Expressions() {}
+
+  /** Returns the nodes of {@code expression} that are instances of {@code nodeClass}. */
+  static <T> List<T> findAll(BoundExpression expression, Class<T> nodeClass) {
+    List<T> nodes = new ArrayList<>();
+    collectNodes(expression, nodeClass, nodes);
+    return nodes;
+  }
+
+  static Stream<Integer> findColumnSlots(Stream<BoundExpression> expressions) {
+    return expressions
+        .flatMap(expression -> findAll(expression, ColumnSlot.class).stream())
+        .map(ColumnSlot::slot);
+  }
+
+  /**
+   * Returns the operands of nested calls of {@code operator}, or else {@code expression} itself.
+   */
+  static List<BoundExpression> flattenOperands(BoundExpression expression, Operator operator) {
+    if (expression instanceof Call call && call.operator() == operator) {
+      return call.operands().stream()
+          .flatMap(operand -> flattenOperands(operand, operator).stream())
+          .toList();
+    }
+    return List.of(expression);
+  }
+
+  static boolean isColumn(BoundExpression expression, int slot) {
+    return expression instanceof ColumnSlot column && column.slot() == slot;
+  }
+
+  private static <T> void collectNodes(
+      BoundExpression expression, Class<T> nodeClass, List<T> nodes) {
+    if (nodeClass.isInstance(expression)) {
+      nodes.add(nodeClass.cast(expression));
+    }
+    for (BoundExpression operand : expression.getOperands()) {
+      collectNodes(operand, nodeClass, nodes);
+    }
+  }
+}

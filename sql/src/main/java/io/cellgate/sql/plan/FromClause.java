@@ -1,0 +1,202 @@
+package io.cellgate.sql.plan;
+
+import io.cellgate.core.shard.KeyRange;
+import io.cellgate.sql.SqlError;
+import io.cellgate.sql.ast.Expression;
+import io.cellgate.sql.ast.Expression.Binary;
+import io.cellgate.sql.ast.Expression.BinaryOperator;
+import io.cellgate.sql.ast.Expression.Column;
+import io.cellgate.sql.ast.TableName;
+import io.cellgate.sql.ast.TableSource;
+import io.cellgate.sql.expression.BoundExpression;
+import io.cellgate.sql.expression.ColumnSlot;
+import io.cellgate.sql.expression.Operator;
+import io.cellgate.sql.program.GuardedTable;
+import io.cellgate.sql.schema.IndexDefinition;
+import io.cellgate.sql.schema.TableDefinition;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** FROM and WHERE as a flat list of tables and the conditions that their rows must satisfy. */
+final class FromClause {
+  private static final int MAX_TABLE_COUNT = 16;
+
+  /** A SELECT without FROM reads one row of no columns. */
+  private static final TableSource NO_TABLE =
+      new TableSource.Inline("", List.of(), List.of(List.of()));
+
+  private final StatementBinder binder;
+  private final List<BoundTable> tables = new ArrayList<>();
+  private final List<BoundExpression> filters = new ArrayList<>();
+  private final List<List<BoundExpression>> joinConditions = new ArrayList<>();
+  private final NavigableMap<byte[], byte[]> inlineRows = new TreeMap<>(KeyRange.KEY_ORDER);
+  private int inlineTableCount;
+  private final NameScope scope;
+
+  FromClause(@Nullable TableSource source, @Nullable Expression where, StatementBinder binder) {
+    this.binder = binder;
+    scope = addSource(source == null ? NO_TABLE : source, false);
+    if (inlineTableCount > 0 && inlineTableCount < tables.size()) {
+      throw SqlError.unsupported("joins of information_schema with stored tables");
+    }
+    if (where != null) {
+      filters.addAll(bindConjuncts(where, scope, "where clause"));
+    }
+  }
+
+  NameScope getScope() {
+    return scope;
+  }
+
+  List<BoundTable> getTables() {
+    return tables;
+  }
+
+  int getSlotCount() {
+    return tables.isEmpty() ? 0 : tables.getLast().getEndSlot();
+  }
+
+  /** Returns the conjuncts of WHERE and of the conditions of inner joins. */
+  List<BoundExpression> getFilters() {
+    return filters;
+  }
+
+  void addFilter(BoundExpression condition) {
+    filters.addAll(Expressions.flattenOperands(condition, Operator.AND));
+  }
+
+  /** Returns the conjuncts of the LEFT JOIN whose right side is table {@code tableIndex}. */
+  List<BoundExpression> getJoinConditions(int tableIndex) {
+    return joinConditions.get(tableIndex);
+  }
+
+  /** Returns null if the tables are stored on shards. */
+  @Nullable NavigableMap<byte[], byte[]> getInlineRows() {
+    return inlineTableCount == 0 ? null : inlineRows;
+  }
+
+  int findTableIndex(int slot) {
+    int index = 0;
+    while (!tables.get(index).containsSlot(slot)) {
+      index++;
+    }
+    return index;
+  }
+
+  /** Returns a mask with bit i set if {@code expression} reads table i. */
+  int getTableMask(BoundExpression expression) {
+    int mask = 0;
+    for (ColumnSlot column : Expressions.findAll(expression, ColumnSlot.class)) {
+      mask |= 1 << findTableIndex(column.slot());
+    }
+    return mask;
+  }
+
+  private NameScope addSource(TableSource source, boolean outer) {
+    return switch (source) {
+      case TableSource.Table table -> {
+        GuardedTable stored = binder.getTable(table.name());
+        String alias = table.alias() == null ? table.name().name() : table.alias();
+        yield addTable(
+            alias, stored, outer, selectIndexes(stored.definition(), table.indexHints()));
+      }
+      case TableSource.Inline inline -> {
+        GuardedTable table = InlineTables.storeTable(inline, inlineTableCount++, inlineRows);
+        yield addTable(inline.alias(), table, outer, List.of());
+      }
+      case TableSource.Join join -> {
+        if (outer) {
+          throw SqlError.unsupported("a nested join as the right side of LEFT JOIN");
+        }
+        yield addJoin(join);
+      }
+      case TableSource.Derived _ -> throw SqlError.unsupported("subqueries in FROM");
+    };
+  }
+
+  private NameScope addTable(
+      String alias, GuardedTable table, boolean outer, List<IndexDefinition> indexes) {
+    if (tables.size() == MAX_TABLE_COUNT) {
+      throw SqlError.TOO_MANY_TABLES.toException(
+          "Too many tables; a join can have " + MAX_TABLE_COUNT);
+    }
+    TableName qualifiedName = new TableName(table.definition().database(), alias);
+    if (tables.stream().anyMatch(other -> other.hasName(qualifiedName))) {
+      throw SqlError.DUPLICATE_ALIAS.toException("Not unique table/alias: '" + alias + "'");
+    }
+    BoundTable bound = new BoundTable(alias, table, getSlotCount(), outer, indexes);
+    tables.add(bound);
+    joinConditions.add(new ArrayList<>());
+    return NameScope.ofTable(bound);
+  }
+
+  private NameScope addJoin(TableSource.Join join) {
+    boolean isLeftJoin = join.type() == TableSource.JoinType.LEFT;
+    NameScope left = addSource(join.left(), false);
+    NameScope right = addSource(join.right(), isLeftJoin);
+    List<BoundColumn> columns = new ArrayList<>(left.columns());
+    columns.addAll(right.columns());
+    NameScope joined =
+        new NameScope(
+            Stream.concat(left.tables().stream(), right.tables().stream()).toList(), columns);
+    List<BoundExpression> conditions = isLeftJoin ? joinConditions.getLast() : filters;
+    if (join.condition() != null) {
+      conditions.addAll(bindConjuncts(join.condition(), joined, "on clause"));
+    }
+    List<BoundColumn> commonColumns = new ArrayList<>();
+    for (String name : join.usingColumns()) {
+      BoundColumn leftColumn = left.getColumn(new Column(null, name), "from clause");
+      BoundColumn rightColumn = right.getColumn(new Column(null, name), "from clause");
+      var equality =
+          new Binary(BinaryOperator.EQUAL, qualifyName(leftColumn), qualifyName(rightColumn));
+      conditions.addAll(bindConjuncts(equality, joined, "from clause"));
+      commonColumns.add(leftColumn);
+      columns.remove(rightColumn);
+    }
+    // The common columns come first, in the order of the left side.
+    columns.sort(Comparator.comparing(column -> !commonColumns.contains(column)));
+    return joined;
+  }
+
+  private List<BoundExpression> bindConjuncts(
+      Expression condition, NameScope names, String clause) {
+    return Expressions.flattenOperands(
+        binder.bindCondition(condition, names.createResolver(clause)), Operator.AND);
+  }
+
+  private static Column qualifyName(BoundColumn column) {
+    BoundTable table = column.table();
+    return new Column(
+        new TableName(table.getDefinition().database(), table.alias()),
+        column.getDefinition().name());
+  }
+
+  private static List<IndexDefinition> selectIndexes(
+      TableDefinition table, List<TableSource.IndexHint> hints) {
+    List<IndexDefinition> ignored = new ArrayList<>();
+    List<IndexDefinition> named = new ArrayList<>();
+    for (TableSource.IndexHint hint : hints) {
+      hint.indexNames()
+          .forEach(name -> (hint.ignored() ? ignored : named).add(getIndex(table, name)));
+    }
+    boolean usesAll = hints.stream().allMatch(TableSource.IndexHint::ignored);
+    return table.indexes().stream()
+        .filter(index -> index.readable() && !ignored.contains(index))
+        .filter(index -> usesAll || named.contains(index))
+        .toList();
+  }
+
+  private static IndexDefinition getIndex(TableDefinition table, String name) {
+    return table.indexes().stream()
+        .filter(index -> index.name().equalsIgnoreCase(name))
+        .findFirst()
+        .orElseThrow(() ->
+            SqlError.UNKNOWN_INDEX.toException(
+                "Key '%s' doesn't exist in table '%s'".formatted(name, table.name())));
+  }
+}

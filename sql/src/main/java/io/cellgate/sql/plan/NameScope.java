@@ -1,0 +1,60 @@
+package io.cellgate.sql.plan;
+
+import io.cellgate.core.error.DatabaseException;
+import io.cellgate.sql.SqlError;
+import io.cellgate.sql.ast.Expression.Column;
+import io.cellgate.sql.ast.TableName;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tables and columns that names can refer to.
+ *
+ * @param columns those that an unqualified name or {@code *} sees, which USING makes fewer
+ */
+record NameScope(List<BoundTable> tables, List<BoundColumn> columns) {
+  static NameScope ofTable(BoundTable table) {
+    return new NameScope(List.of(table), table.getColumns());
+  }
+
+  /** {@code clause} names the part of the statement in errors, such as "where clause". */
+  NameResolver createResolver(String clause) {
+    return node -> node instanceof Column name ? getColumn(name, clause).toExpression() : null;
+  }
+
+  BoundColumn getColumn(Column name, String clause) {
+    BoundColumn column = findColumn(name, clause);
+    if (column == null) {
+      throw SqlError.UNKNOWN_COLUMN.toException(
+          "Unknown column '%s' in '%s'".formatted(formatName(name), clause));
+    }
+    return column;
+  }
+
+  @Nullable BoundColumn findColumn(Column name, String clause) {
+    TableName tableName = name.table();
+    List<BoundColumn> matches =
+        (tableName == null ? columns : findColumnsOf(tableName))
+            .stream().filter(column -> column.hasName(name.name())).toList();
+    if (matches.size() > 1) {
+      throw createAmbiguityError(name, clause);
+    }
+    return matches.isEmpty() ? null : matches.getFirst();
+  }
+
+  List<BoundColumn> findColumnsOf(TableName name) {
+    return tables.stream()
+        .filter(table -> table.hasName(name))
+        .flatMap(table -> table.getColumns().stream())
+        .toList();
+  }
+
+  static DatabaseException createAmbiguityError(Column name, String clause) {
+    return SqlError.AMBIGUOUS_COLUMN.toException(
+        "Column '%s' in %s is ambiguous".formatted(formatName(name), clause));
+  }
+
+  private static String formatName(Column name) {
+    return name.table() == null ? name.name() : name.table().name() + "." + name.name();
+  }
+}

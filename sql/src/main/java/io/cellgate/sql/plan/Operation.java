@@ -1,0 +1,52 @@
+package io.cellgate.sql.plan;
+
+import io.cellgate.sql.expression.BoundExpression;
+import io.cellgate.sql.program.InsertProgram;
+import io.cellgate.sql.program.Projection;
+import io.cellgate.sql.program.SelectProgram;
+import io.cellgate.sql.program.TableScan;
+import java.util.List;
+import java.util.NavigableMap;
+import org.jspecify.annotations.Nullable;
+
+/** What a {@link Plan} does. */
+public sealed interface Operation {
+  /** The short path of a SELECT of plain columns by the whole primary key. */
+  record PointRead(Route route, byte[] program, @Nullable BoundExpression limit)
+      implements Operation {}
+
+  /**
+   * Any other SELECT. {@code program} outputs rows of {@code projection}, or partial groups that
+   * the router merges, filters by {@code having} and then projects.
+   *
+   * @param inlineRows if not null, the keys and rows that {@code program} runs on in the router
+   */
+  record Query(
+      Route route,
+      SelectProgram program,
+      EncodedProgram encodedProgram,
+      @Nullable NavigableMap<byte[], byte[]> inlineRows,
+      @Nullable BoundExpression having,
+      Projection projection,
+      @Nullable BoundExpression limit,
+      @Nullable BoundExpression offset)
+      implements Operation {}
+
+  /** INSERT or REPLACE. Each of {@code rows} has a value for every column. */
+  record Insert(
+      InsertProgram program, EncodedProgram encodedProgram, List<List<BoundExpression>> rows)
+      implements Operation {}
+
+  /** An UPDATE or DELETE that changes rows as it finds them. With a limit, it has one row. */
+  record Modify(
+      Route route, TableScan scan, EncodedProgram encodedProgram, @Nullable BoundExpression limit)
+      implements Operation {}
+
+  /**
+   * An UPDATE or DELETE that first collects the primary keys that {@code keyQuery} returns. That
+   * applies ORDER BY and LIMIT across shards, and keeps a scan from meeting a row that it moved.
+   */
+  record ModifyByKeys(Query keyQuery, EncodedProgram encodedProgram) implements Operation {}
+
+  record Explain(Plan plan) implements Operation {}
+}

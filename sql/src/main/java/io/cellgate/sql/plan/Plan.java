@@ -1,0 +1,42 @@
+package io.cellgate.sql.plan;
+
+import io.cellgate.sql.expression.SessionValue;
+import java.util.List;
+
+/**
+ * How to run every statement of one shape and parameter types. Immutable and thread-safe.
+ *
+ * @param columns empty unless the statement returns rows
+ * @param cacheable false if the plan holds the value of a variable
+ * @param sessionValues the values that follow the statement's own parameters
+ */
+public record Plan(
+    List<ResultColumn> columns,
+    Access access,
+    boolean cacheable,
+    List<SessionValue> sessionValues,
+    Operation operation) {
+  /** The kind of session that a plan runs on. */
+  public enum Access {
+    /** None. */
+    ROUTER,
+    /** Any session. */
+    READ,
+    /** A transaction, in which it locks rows. */
+    LOCK,
+    /** A transaction, in which it changes rows. */
+    WRITE
+  }
+
+  public List<ResultColumn> getColumns() {
+    return columns;
+  }
+
+  public Access getAccess() {
+    return access;
+  }
+
+  public boolean isCacheable() {
+    return cacheable;
+  }
+}

@@ -1,0 +1,234 @@
+package io.cellgate.sql.plan;
+
+import io.cellgate.sql.SqlError;
+import io.cellgate.sql.ast.Select;
+import io.cellgate.sql.expression.Aggregate;
+import io.cellgate.sql.expression.BoundExpression;
+import io.cellgate.sql.expression.ColumnSlot;
+import io.cellgate.sql.program.Aggregation;
+import io.cellgate.sql.program.PointReadProgram;
+import io.cellgate.sql.program.Projection;
+import io.cellgate.sql.program.RowOutput;
+import io.cellgate.sql.program.SelectProgram;
+import io.cellgate.sql.program.SortKey;
+import io.cellgate.sql.program.TableScan;
+import io.cellgate.sql.type.TypeKind;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Divides a SELECT between the nodes and the router. */
+final class SelectPlanner {
+  /** An index that gives the order beats a table scan, since it needs no memory for a sort. */
+  private static final double ORDERED_SCAN_COST_FACTOR = 0.2;
+
+  /** Groups are usually few, so their order only decides between otherwise equal paths. */
+  private static final double GROUPED_SCAN_COST_FACTOR = 0.9;
+
+  private final Select select;
+  private final StatementBinder binder;
+  private final FromClause from;
+  private final SelectList selectList;
+  private final List<BoundExpression> groupKeys;
+  private final @Nullable BoundExpression having;
+  private final List<SortKey> sortKeys;
+
+  SelectPlanner(Select select, StatementBinder binder) {
+    this.select = select;
+    this.binder = binder;
+    from = new FromClause(select.from(), select.where(), binder);
+    selectList = new SelectList(select.items(), from, binder);
+    groupKeys = select.groupBy().stream().map(selectList::bindGroupKey).distinct().toList();
+    having = select.having() == null ? null : selectList.bindHaving(select.having(), groupKeys);
+    sortKeys = select.orderBy().stream().map(selectList::bindOrderItem).toList();
+  }
+
+  Plan createPlan() {
+    Operation.Query query = createQuery();
+    Plan.Access access =
+        query.inlineRows() != null
+            ? Plan.Access.ROUTER
+            : query.program().locking() ? Plan.Access.LOCK : Plan.Access.READ;
+    return binder.createPlan(
+        selectList.describeColumns(isGrouped() && groupKeys.isEmpty()),
+        access,
+        isPointRead(query) ? createPointRead(query) : query);
+  }
+
+  Operation.Query createQuery() {
+    groupKeys.forEach(SelectPlanner::requireComparable);
+    sortKeys.forEach(key -> requireComparable(key.expression()));
+    if (select.distinct()) {
+      selectList.getOutputs().forEach(SelectPlanner::requireComparable);
+      sortKeys.forEach(key -> requireComputableFromOutputs(key.expression()));
+    }
+    return isGrouped() ? createGroupedQuery() : createRowQuery();
+  }
+
+  private boolean isGrouped() {
+    return !groupKeys.isEmpty() || !selectList.getAggregates().isEmpty();
+  }
+
+  private Operation.Query createRowQuery() {
+    if (having != null) {
+      from.addFilter(having);
+    }
+    List<BoundExpression> nodeOutputs = getProjectedExpressions().toList();
+    ScanOrder order = new ScanOrder(sortKeys, sortKeys.isEmpty() ? 1 : ORDERED_SCAN_COST_FACTOR);
+    JoinPlanner.Join join = new JoinPlanner(from, order, nodeOutputs).chooseJoin();
+    Route route = ShardRouting.createRoute(from, join.scans().getFirst());
+    boolean needsKeys =
+        !join.sorted() || !ShardRouting.isSingleShard(route, join.scans().getFirst());
+    Projection projection =
+        new Projection(
+            selectList.getOutputs(),
+            needsKeys ? sortKeys : List.of(),
+            join.sorted(),
+            select.distinct());
+    return createQuery(route, join, projection, nodeOutputs, null, projection);
+  }
+
+  private Operation.Query createGroupedQuery() {
+    List<SortKey> orderedGroupKeys = orderGroupKeys();
+    List<Aggregate> aggregates = selectList.getAggregates();
+    List<ColumnSlot> columns =
+        Stream.concat(getProjectedExpressions(), Stream.ofNullable(having))
+            .flatMap(expression -> Expressions.findAll(expression, ColumnSlot.class).stream())
+            .filter(column -> column.slot() < from.getSlotCount())
+            .distinct()
+            .toList();
+    List<BoundExpression> nodeOutputs = new ArrayList<>(groupKeys);
+    nodeOutputs.addAll(columns);
+    aggregates.forEach(aggregate -> nodeOutputs.add(aggregate.argument()));
+
+    SortKey extremeKey = columns.isEmpty() ? findExtremeKey() : null;
+    boolean hasEarlyEnd = extremeKey != null || (select.limit() != null && !groupKeys.isEmpty());
+    ScanOrder order =
+        new ScanOrder(
+            extremeKey == null ? orderedGroupKeys : List.of(extremeKey),
+            hasEarlyEnd ? ORDERED_SCAN_COST_FACTOR : GROUPED_SCAN_COST_FACTOR);
+    JoinPlanner.Join join = new JoinPlanner(from, order, nodeOutputs).chooseJoin();
+    Aggregation aggregation =
+        new Aggregation(
+            orderedGroupKeys,
+            columns.stream().map(ColumnSlot::slot).toList(),
+            aggregates,
+            from.getSlotCount(),
+            join.sorted() && !groupKeys.isEmpty(),
+            join.sorted() && extremeKey != null);
+    boolean sorted =
+        groupKeys.isEmpty()
+            || (sortKeys.size() <= orderedGroupKeys.size()
+                && sortKeys.equals(orderedGroupKeys.subList(0, sortKeys.size())));
+    Projection projection =
+        new Projection(
+            selectList.getOutputs(), sorted ? List.of() : sortKeys, sorted, select.distinct());
+    Route route = ShardRouting.createRoute(from, join.scans().getFirst());
+    return createQuery(route, join, aggregation, nodeOutputs, having, projection);
+  }
+
+  private Operation.Query createQuery(
+      Route route,
+      JoinPlanner.Join join,
+      RowOutput rowOutput,
+      List<BoundExpression> nodeOutputs,
+      @Nullable BoundExpression groupFilter,
+      Projection projection) {
+    // There are no shared locks. An exclusive one gives FOR SHARE at least its guarantee.
+    boolean locking = select.lock() != Select.Lock.NONE && from.getInlineRows() == null;
+    SelectProgram program = new SelectProgram(join.scans(), locking, rowOutput);
+    return new Operation.Query(
+        route,
+        program,
+        EncodedProgram.of(
+            program.encode(),
+            Stream.concat(nodeOutputs.stream(), JoinPlanner.getNodeExpressions(join.scans()))),
+        from.getInlineRows(),
+        groupFilter,
+        projection,
+        binder.bindRowCount(select.limit()),
+        binder.bindRowCount(select.offset()));
+  }
+
+  private Stream<BoundExpression> getProjectedExpressions() {
+    return Stream.concat(
+        selectList.getOutputs().stream(), sortKeys.stream().map(SortKey::expression));
+  }
+
+  /** Groups come out in key order, so the keys that ORDER BY starts with go first. */
+  private List<SortKey> orderGroupKeys() {
+    Set<BoundExpression> remaining = new LinkedHashSet<>(groupKeys);
+    List<SortKey> keys = new ArrayList<>();
+    for (SortKey key : sortKeys) {
+      if (!remaining.remove(key.expression())) {
+        break;
+      }
+      keys.add(key);
+    }
+    remaining.forEach(expression -> keys.add(new SortKey(expression, false)));
+    return keys;
+  }
+
+  /** Returns the order whose first row decides a lone MIN or MAX of a column, or else null. */
+  private @Nullable SortKey findExtremeKey() {
+    List<Aggregate> aggregates = selectList.getAggregates();
+    if (!groupKeys.isEmpty()
+        || aggregates.size() != 1
+        || from.getTables().size() != 1
+        || !(aggregates.getFirst().argument() instanceof ColumnSlot column)
+        || column.type().kind() == TypeKind.ENUM) {
+      return null;
+    }
+    boolean nullable =
+        from.getTables().getFirst().getDefinition().columns().get(column.slot()).nullable();
+    return switch (aggregates.getFirst().function()) {
+      case MAX -> new SortKey(column, true);
+      // NULL is first in an index, and MIN ignores it.
+      case MIN -> nullable ? null : new SortKey(column, false);
+      default -> null;
+    };
+  }
+
+  /** JSON is stored as text, whose order and equality are not those of JSON values. */
+  private static void requireComparable(BoundExpression expression) {
+    if (expression.type().kind() == TypeKind.JSON) {
+      throw SqlError.unsupported("ORDER BY, GROUP BY and DISTINCT on JSON values");
+    }
+  }
+
+  private void requireComputableFromOutputs(BoundExpression expression) {
+    if (selectList.getOutputs().contains(expression)) {
+      return;
+    }
+    if (expression instanceof ColumnSlot) {
+      throw SqlError.unsupported(
+          "DISTINCT with ORDER BY on a value that is not in the select list");
+    }
+    expression.getOperands().forEach(this::requireComputableFromOutputs);
+  }
+
+  private static boolean isPointRead(Operation.Query query) {
+    TableScan scan = query.program().scans().getFirst();
+    return query.program().scans().size() == 1
+        && scan.path().index().isPrimary()
+        && scan.path().selectsAtMostOneRow()
+        && scan.filters().isEmpty()
+        && !query.program().locking()
+        && query.offset() == null
+        && query.program().rowOutput() instanceof Projection projection
+        && projection.outputs().stream().allMatch(ColumnSlot.class::isInstance);
+  }
+
+  private static Operation createPointRead(Operation.Query query) {
+    int[] columns =
+        Expressions.findColumnSlots(query.projection().outputs().stream())
+            .mapToInt(Integer::intValue)
+            .toArray();
+    PointReadProgram program =
+        new PointReadProgram(query.program().scans().getFirst().table(), columns);
+    return new Operation.PointRead(query.route(), program.encode(), query.limit());
+  }
+}

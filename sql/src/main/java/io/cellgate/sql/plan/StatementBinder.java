@@ -1,0 +1,88 @@
+package io.cellgate.sql.plan;
+
+import io.cellgate.sql.ast.Expression;
+import io.cellgate.sql.ast.Expression.Parameter;
+import io.cellgate.sql.ast.Expression.SystemVariable;
+import io.cellgate.sql.ast.Expression.UserVariable;
+import io.cellgate.sql.ast.TableName;
+import io.cellgate.sql.expression.Binder;
+import io.cellgate.sql.expression.BoundExpression;
+import io.cellgate.sql.expression.Constant;
+import io.cellgate.sql.expression.ParameterSlot;
+import io.cellgate.sql.expression.Scope;
+import io.cellgate.sql.expression.SessionValue;
+import io.cellgate.sql.program.GuardedTable;
+import io.cellgate.sql.schema.TableDefinition;
+import io.cellgate.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Binds the expressions of one statement, and records the values that they need at run time. */
+final class StatementBinder {
+  private final PlanContext context;
+  private final boolean strict;
+  private final List<SessionValue> sessionValues = new ArrayList<>();
+  private boolean cacheable = true;
+
+  /** {@code strict} makes division by zero and malformed values errors, as they are in writes. */
+  StatementBinder(PlanContext context, boolean strict) {
+    this.context = context;
+    this.strict = strict;
+  }
+
+  GuardedTable getTable(TableName name) {
+    TableDefinition table = context.catalog().getTable(name, context.database());
+    return new GuardedTable(table, context.catalog().getGuard(table));
+  }
+
+  BoundExpression bind(Expression node, NameResolver resolver) {
+    return createBinder(resolver).bind(node);
+  }
+
+  BoundExpression bindCondition(Expression node, NameResolver resolver) {
+    return createBinder(resolver).bindCondition(node);
+  }
+
+  /** Binds LIMIT or OFFSET. */
+  @Nullable BoundExpression bindRowCount(@Nullable Expression node) {
+    return node == null ? null : bind(node, _ -> null);
+  }
+
+  Plan createPlan(List<ResultColumn> columns, Plan.Access access, Operation operation) {
+    return new Plan(columns, access, cacheable, List.copyOf(sessionValues), operation);
+  }
+
+  Binder createBinder(NameResolver resolver) {
+    return new Binder(
+        new Scope() {
+          @Override
+          public @Nullable BoundExpression resolve(Expression node) {
+            BoundExpression resolved = resolver.resolve(node);
+            return resolved == null ? resolveInAnyClause(node) : resolved;
+          }
+
+          @Override
+          public BoundExpression bindSessionValue(SessionValue value) {
+            if (!sessionValues.contains(value)) {
+              sessionValues.add(value);
+            }
+            int slot = context.parameterTypes().size() + sessionValues.indexOf(value);
+            return new ParameterSlot(slot, value.getType());
+          }
+        },
+        strict);
+  }
+
+  private @Nullable BoundExpression resolveInAnyClause(Expression node) {
+    return switch (node) {
+      case Parameter(int index) -> new ParameterSlot(index, context.parameterTypes().get(index));
+      case SystemVariable _, UserVariable _ -> {
+        cacheable = false;
+        Object value = context.variables().readVariable(node);
+        yield new Constant(value, SqlType.ofValue(value));
+      }
+      default -> null;
+    };
+  }
+}

@@ -1,0 +1,130 @@
+package io.cellgate.sql.program;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.shard.KeyRange;
+import io.cellgate.sql.expression.Accumulator;
+import io.cellgate.sql.type.Row;
+import io.cellgate.sql.type.Values;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Groups in key order. A node adds input rows to one, and the router merges partial groups. */
+public final class GroupTable {
+  private static final int GROUP_OVERHEAD_BYTES = 160;
+
+  private final Aggregation aggregation;
+  private final NavigableMap<byte[], Group> groups = new TreeMap<>(KeyRange.KEY_ORDER);
+  private final ByteWriter scratch = new ByteWriter();
+  private long retainedBytes;
+
+  /** {@code columnValues} holds {@link Aggregation#columns} in the form of {@link Values#write}. */
+  private record Group(byte[] columnValues, Accumulator[] accumulators) {
+    long getStateBytes() {
+      long byteCount = 0;
+      for (Accumulator accumulator : accumulators) {
+        byteCount += accumulator.getRetainedBytes();
+      }
+      return byteCount;
+    }
+
+    long getRetainedBytes(byte[] key) {
+      return getStateBytes() + GROUP_OVERHEAD_BYTES + key.length + columnValues.length;
+    }
+  }
+
+  public GroupTable(Aggregation aggregation) {
+    this.aggregation = aggregation;
+  }
+
+  void addRow(Row row, @Nullable Object[] parameters) {
+    byte[] key = SortKey.encodeValues(aggregation.groupKeys(), row, parameters, scratch);
+    Group group = groups.get(key);
+    if (group == null) {
+      group = addGroup(key, encodeColumns(row));
+    }
+    retainedBytes -= group.getStateBytes();
+    for (Accumulator accumulator : group.accumulators) {
+      accumulator.add(row, parameters);
+    }
+    retainedBytes += group.getStateBytes();
+  }
+
+  void writePartialGroups(ByteWriter output) {
+    groups.forEach((key, group) -> {
+      scratch.truncate(0);
+      scratch.writeBytes(group.columnValues);
+      for (Accumulator accumulator : group.accumulators) {
+        accumulator.writeState(scratch);
+      }
+      new EncodedRow(key, EncodedRow.NO_KEY, scratch.getBuffer(), 0, scratch.getSize())
+          .writeTo(output);
+    });
+  }
+
+  public void mergePartialGroup(EncodedRow partialGroup) {
+    ByteReader reader = partialGroup.createReader();
+    byte[] columnValues = reader.readBytes();
+    Group group = groups.get(partialGroup.sortKey());
+    if (group == null) {
+      group = addGroup(partialGroup.sortKey(), columnValues);
+    }
+    retainedBytes -= group.getStateBytes();
+    for (Accumulator accumulator : group.accumulators) {
+      accumulator.mergeState(reader);
+    }
+    retainedBytes += group.getStateBytes();
+  }
+
+  /** Adds the one group that a query without GROUP BY has even if it has no input. */
+  public void addEmptyGroup() {
+    addGroup(EncodedRow.NO_KEY, encodeColumns(_ -> null));
+  }
+
+  /** Removes the group with the lowest key and returns its row. */
+  public Row removeFirstGroup() {
+    Map.Entry<byte[], Group> entry = requireNonNull(groups.pollFirstEntry());
+    Group group = entry.getValue();
+    retainedBytes -= group.getRetainedBytes(entry.getKey());
+    int firstAggregateSlot = aggregation.firstAggregateSlot();
+    @Nullable Object[] values = new Object[firstAggregateSlot + group.accumulators.length];
+    ByteReader reader = new ByteReader(group.columnValues);
+    for (int column : aggregation.columns()) {
+      values[column] = Values.read(reader);
+    }
+    for (int index = 0; index < group.accumulators.length; index++) {
+      values[firstAggregateSlot + index] = group.accumulators[index].getResult();
+    }
+    return Row.of(values);
+  }
+
+  public int getGroupCount() {
+    return groups.size();
+  }
+
+  public long getRetainedBytes() {
+    return retainedBytes;
+  }
+
+  private byte[] encodeColumns(Row row) {
+    scratch.truncate(0);
+    for (int column : aggregation.columns()) {
+      Values.write(scratch, row.getValue(column));
+    }
+    return scratch.toByteArray();
+  }
+
+  private Group addGroup(byte[] key, byte[] columnValues) {
+    Accumulator[] accumulators = new Accumulator[aggregation.aggregates().size()];
+    Arrays.setAll(accumulators, index -> aggregation.aggregates().get(index).createAccumulator());
+    Group group = new Group(columnValues, accumulators);
+    groups.put(key, group);
+    retainedBytes += group.getRetainedBytes(key);
+    return group;
+  }
+}

@@ -1,0 +1,225 @@
+package io.cellgate.sql.program;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.shard.Cursor;
+import io.cellgate.core.shard.KeyRange;
+import io.cellgate.core.shard.ShardView;
+import io.cellgate.sql.expression.BoundExpression;
+import io.cellgate.sql.type.Values;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One page of a nested-loop join over one shard. It can stop at any key of any level, and returns
+ * the position of every level down to that one. The next page reads those rows again, without
+ * charge, so that each page makes progress however small its budget is.
+ */
+final class JoinScanner {
+  private final List<TableScan> scans;
+  private final boolean locking;
+  private final ShardView view;
+  private final ScanArguments arguments;
+  private final PageBudget budget;
+  private final PageWriter page;
+  private final JoinedRow row;
+
+  /** The primary key of each level's current row, unless that is locked or a row of NULLs. */
+  private final byte[] @Nullable [] unlockedKeys;
+
+  private final boolean[] matched;
+  private final Deque<ScanPosition> stopPositions = new ArrayDeque<>();
+
+  /** The positions that the levels have yet to reach, outermost first. */
+  private final Deque<ScanPosition> resumePositions = new ArrayDeque<>();
+
+  JoinScanner(
+      List<TableScan> scans,
+      boolean locking,
+      ShardView view,
+      ScanArguments arguments,
+      PageBudget budget,
+      PageWriter page) {
+    this.scans = scans;
+    this.locking = locking;
+    this.view = view;
+    this.arguments = arguments;
+    this.budget = budget;
+    this.page = page;
+    row = new JoinedRow(scans);
+    unlockedKeys = new byte[scans.size()][];
+    matched = new boolean[scans.size()];
+  }
+
+  /** Takes and returns a continuation as {@link ShardProgram#execute} does. */
+  byte @Nullable [] scanPage(byte @Nullable [] continuation) {
+    for (TableScan scan : scans) {
+      scan.table().guard().require(view);
+    }
+    if (continuation != null) {
+      ByteReader reader = new ByteReader(continuation);
+      resumePositions.addAll(reader.readList(ScanPosition::readFrom));
+      page.restoreState(reader);
+    }
+    scanLevel(0);
+    page.finishPage();
+    if (stopPositions.isEmpty()) {
+      return null;
+    }
+    ByteWriter writer = new ByteWriter().writeList(stopPositions, ScanPosition::writeTo);
+    page.saveState(writer);
+    return writer.toByteArray();
+  }
+
+  /** Like the other scanning methods, returns false if the page ends. */
+  private boolean scanLevel(int level) {
+    if (level == scans.size()) {
+      return emitRow();
+    }
+    TableScan scan = scans.get(level);
+    List<KeySpan> spans = level == 0 ? arguments.spans() : computeSpans(scan);
+    ScanPosition resume = resumePositions.pollFirst();
+    matched[level] = resume != null && resume.matched();
+    int firstIndex = resume == null ? 0 : resume.spanIndex();
+    for (int index = firstIndex; index < spans.size(); index++) {
+      if (!scanSpan(level, spans.get(index), index, index == firstIndex ? resume : null)) {
+        return false;
+      }
+    }
+    if (!scan.outer() || matched[level]) {
+      return true;
+    }
+    row.setNullRow(level);
+    unlockedKeys[level] = null;
+    return !satisfiesAll(scan.filters())
+        || scanLevel(level + 1)
+        || stopAt(level, spans.size(), null);
+  }
+
+  private List<KeySpan> computeSpans(TableScan scan) {
+    List<KeySpan> spans = new ArrayList<>(1);
+    scan.path()
+        .computeSpans(
+            scan.getDefinition(), row, arguments.parameters(), (span, _) -> spans.add(span));
+    return KeySpan.sortAndMerge(spans, false);
+  }
+
+  private boolean scanSpan(int level, KeySpan span, int spanIndex, @Nullable ScanPosition resume) {
+    if (resume == null && !chargeKey()) {
+      return suspendAt(level, spanIndex, null);
+    }
+    TableScan scan = scans.get(level);
+    if (span.end() == null) {
+      byte[] value = readValue(span.start(), locking && scan.path().index().isPrimary());
+      boolean proceeds = value == null || visitEntry(level, span.start(), value, true);
+      resumePositions.clear();
+      return proceeds || stopAt(level, spanIndex, null);
+    }
+    boolean descending = scan.path().descending();
+    byte[] resumeKey = resume == null ? null : resume.key();
+    KeySpan remaining = resumeKey == null ? span : span.getPartFrom(resumeKey, descending);
+    KeyRange range = new KeyRange(remaining.start(), requireNonNull(remaining.end()));
+    try (Cursor cursor = view.scan(range, descending)) {
+      // The charge for the span covers its first entry.
+      for (boolean isFirst = true; cursor.advance(); isFirst = false) {
+        byte[] key = cursor.getKey();
+        if (!isFirst && !chargeKey()) {
+          return suspendAt(level, spanIndex, key);
+        }
+        boolean proceeds = visitEntry(level, key, cursor.getValue(), false);
+        resumePositions.clear();
+        if (!proceeds) {
+          return stopAt(level, spanIndex, key);
+        }
+      }
+    }
+    return true;
+  }
+
+  private boolean visitEntry(int level, byte[] key, byte[] value, boolean isSingleKey) {
+    TableScan scan = scans.get(level);
+    if (scan.path().index().isPrimary()) {
+      unlockedKeys[level] = isSingleKey ? null : key;
+      setStoredRow(level, value);
+    } else if (scan.indexOnly()) {
+      unlockedKeys[level] = value;
+      row.setIndexEntry(level, key, value);
+    } else {
+      boolean locksFirst = locking && (isSingleKey || scan.filters().isEmpty());
+      unlockedKeys[level] = locksFirst ? null : value;
+      setStoredRow(level, readIndexedRow(scan, value, locksFirst));
+    }
+    if (!satisfiesAll(scan.joinConditions())) {
+      return true;
+    }
+    matched[level] = true;
+    return !satisfiesAll(scan.filters()) || scanLevel(level + 1);
+  }
+
+  private void setStoredRow(int level, byte[] rowBytes) {
+    budget.chargeValue(rowBytes);
+    row.setStoredRow(level, rowBytes);
+  }
+
+  /** Writers of a hot row queue if they lock it before reading it, and otherwise conflict. */
+  private byte @Nullable [] readValue(byte[] key, boolean locksFirst) {
+    return locksFirst ? view.getForUpdate(key) : view.get(key);
+  }
+
+  private byte[] readIndexedRow(TableScan scan, byte[] primaryKey, boolean locksFirst) {
+    budget.chargeKeys(1);
+    byte[] rowBytes = readValue(primaryKey, locksFirst);
+    if (rowBytes == null) {
+      throw ClusterError.INTERNAL.toException(
+          "Index '%s' of table '%s' has an entry without a row"
+              .formatted(scan.path().index().name(), scan.getDefinition().name()));
+    }
+    return rowBytes;
+  }
+
+  private boolean emitRow() {
+    for (int level = 0; locking && level < unlockedKeys.length; level++) {
+      byte[] primaryKey = unlockedKeys[level];
+      if (primaryKey != null) {
+        // The node does not return from this call if the row changed since the scan read it.
+        view.getForUpdate(primaryKey);
+        unlockedKeys[level] = null;
+      }
+    }
+    return page.addRow(row);
+  }
+
+  private boolean satisfiesAll(List<BoundExpression> conditions) {
+    for (int index = 0; index < conditions.size(); index++) {
+      if (!Values.isTrue(conditions.get(index).evaluate(row, arguments.parameters()))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns false, and charges nothing, if the budget is exhausted. */
+  private boolean chargeKey() {
+    if (budget.isExhausted()) {
+      return false;
+    }
+    budget.chargeKeys(1);
+    return true;
+  }
+
+  private boolean suspendAt(int level, int spanIndex, byte @Nullable [] key) {
+    stopPositions.addFirst(new ScanPosition(spanIndex, key, matched[level]));
+    return false;
+  }
+
+  /** Adds this level's position if an inner level suspended, rather than finished, the scan. */
+  private boolean stopAt(int level, int spanIndex, byte @Nullable [] key) {
+    return !stopPositions.isEmpty() && suspendAt(level, spanIndex, key);
+  }
+}

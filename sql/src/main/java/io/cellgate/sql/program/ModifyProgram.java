@@ -1,0 +1,64 @@
+package io.cellgate.sql.program;
+
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.shard.ShardProgram;
+import io.cellgate.core.shard.ShardView;
+import io.cellgate.sql.schema.StoredRow;
+import io.cellgate.sql.type.Row;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Updates the rows that {@code scan} finds, or deletes them if {@code update} is null. It takes
+ * {@link ScanArguments} and outputs a {@link WriteResult}. The update must not move a row to a key
+ * that the scan has yet to visit.
+ */
+public record ModifyProgram(TableScan scan, @Nullable RowUpdate update) implements ShardProgram {
+  @Override
+  public byte @Nullable [] execute(
+      ShardView view, byte[] arguments, byte @Nullable [] continuation, ByteWriter output) {
+    ScanArguments scanArguments = ScanArguments.decode(arguments);
+    PageBudget budget = new PageBudget(scanArguments.pageLimits());
+    TableWriter writer = new TableWriter(scan.getDefinition(), view);
+    PageWriter page =
+        new PageWriter() {
+          private WriteResult result = WriteResult.NONE;
+
+          @Override
+          public boolean addRow(JoinedRow row) {
+            budget.chargeKeys(scan.getDefinition().indexes().size() - 1);
+            boolean changed = modifyRow(writer, row.getStoredRow(0), scanArguments.parameters());
+            result = result.add(WriteResult.ofRow(changed));
+            return true;
+          }
+
+          @Override
+          public void finishPage() {
+            result.writeTo(output);
+          }
+        };
+    return new JoinScanner(List.of(scan), true, view, scanArguments, budget, page)
+        .scanPage(continuation);
+  }
+
+  private boolean modifyRow(TableWriter writer, StoredRow row, @Nullable Object[] parameters) {
+    if (update != null) {
+      return writer.updateRow(row, update, Row.EMPTY, parameters);
+    }
+    writer.deleteRow(row);
+    return true;
+  }
+
+  public byte[] encode() {
+    ByteWriter writer = ProgramDecoder.Kind.MODIFY.startProgram();
+    scan.removeKeyConditions().writeTo(writer);
+    Optionals.write(writer, update, RowUpdate::writeTo);
+    return writer.toByteArray();
+  }
+
+  static ModifyProgram readFrom(ByteReader reader) {
+    return new ModifyProgram(
+        TableScan.readFrom(reader), Optionals.read(reader, RowUpdate::readFrom));
+  }
+}

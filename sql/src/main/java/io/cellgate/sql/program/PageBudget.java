@@ -1,0 +1,31 @@
+package io.cellgate.sql.program;
+
+/** The work that one program call has left. */
+final class PageBudget {
+  /** A large value costs one more key for each time that it has this many bytes. */
+  private static final int BYTES_PER_KEY = 2048;
+
+  private long remainingKeys;
+  private long remainingBytes;
+
+  PageBudget(PageLimits limits) {
+    remainingKeys = limits.keyCount();
+    remainingBytes = limits.byteCount();
+  }
+
+  void chargeKeys(int keyCount) {
+    remainingKeys -= keyCount;
+  }
+
+  void chargeValue(byte[] value) {
+    remainingKeys -= value.length / BYTES_PER_KEY;
+  }
+
+  void chargeOutput(long byteCount) {
+    remainingBytes -= byteCount;
+  }
+
+  boolean isExhausted() {
+    return remainingKeys <= 0 || remainingBytes <= 0;
+  }
+}

@@ -1,0 +1,34 @@
+package io.cellgate.sql.program;
+
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.shard.ShardProgram;
+import io.cellgate.sql.catalog.CatalogPrograms;
+
+/** Decodes the programs that routers send to nodes. The first byte of a program is its kind. */
+public final class ProgramDecoder implements ShardProgram.Decoder {
+  /** A change to a program's encoding needs a new constant, which goes last. */
+  enum Kind {
+    CATALOG,
+    POINT_READ,
+    SELECT,
+    INSERT,
+    MODIFY;
+
+    ByteWriter startProgram() {
+      return new ByteWriter().writeEnum(this);
+    }
+  }
+
+  @Override
+  public ShardProgram decode(byte[] program) {
+    ByteReader reader = new ByteReader(program);
+    return switch (reader.readEnum(Kind.values())) {
+      case CATALOG -> CatalogPrograms.decode(program);
+      case POINT_READ -> PointReadProgram.readFrom(reader);
+      case SELECT -> SelectProgram.readFrom(reader);
+      case INSERT -> InsertProgram.readFrom(reader);
+      case MODIFY -> ModifyProgram.readFrom(reader);
+    };
+  }
+}

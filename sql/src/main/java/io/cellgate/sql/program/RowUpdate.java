@@ -1,0 +1,67 @@
+package io.cellgate.sql.program;
+
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.sql.expression.BoundExpression;
+import io.cellgate.sql.schema.ColumnDefinition;
+import io.cellgate.sql.schema.TableDefinition;
+import io.cellgate.sql.type.Row;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The SET list of UPDATE or ON DUPLICATE KEY UPDATE. As in MySQL, an assignment sees the results of
+ * those before it. The slots after the table's columns are those of the row proposed by INSERT.
+ *
+ * @param timestampAssignments ON UPDATE CURRENT_TIMESTAMP, which applies only if the row changes
+ */
+public record RowUpdate(
+    List<ColumnAssignment> assignments, List<ColumnAssignment> timestampAssignments) {
+  public boolean assignsAny(List<Integer> columns) {
+    return getAllAssignments().anyMatch(assignment -> columns.contains(assignment.column()));
+  }
+
+  public Stream<BoundExpression> getExpressions() {
+    return getAllAssignments().map(ColumnAssignment::value);
+  }
+
+  private Stream<ColumnAssignment> getAllAssignments() {
+    return Stream.concat(assignments.stream(), timestampAssignments.stream());
+  }
+
+  /** Returns the new values of the row, or null if they equal {@code oldValues}. */
+  @Nullable Object @Nullable [] computeValues(
+      TableDefinition table,
+      @Nullable Object[] oldValues,
+      Row proposedRow,
+      @Nullable Object[] parameters) {
+    @Nullable Object[] values = oldValues.clone();
+    Row row =
+        slot -> slot < values.length ? values[slot] : proposedRow.getValue(slot - values.length);
+    Consumer<ColumnAssignment> assign =
+        assignment -> {
+          ColumnDefinition column = table.columns().get(assignment.column());
+          values[assignment.column()] =
+              column.convertValue(assignment.value().evaluate(row, parameters));
+        };
+    assignments.forEach(assign);
+    if (Arrays.deepEquals(values, oldValues)) {
+      return null;
+    }
+    timestampAssignments.forEach(assign);
+    return values;
+  }
+
+  void writeTo(ByteWriter writer) {
+    writer.writeList(assignments, ColumnAssignment::writeTo);
+    writer.writeList(timestampAssignments, ColumnAssignment::writeTo);
+  }
+
+  static RowUpdate readFrom(ByteReader reader) {
+    return new RowUpdate(
+        reader.readList(ColumnAssignment::readFrom), reader.readList(ColumnAssignment::readFrom));
+  }
+}

@@ -1,0 +1,33 @@
+package io.cellgate.sql.program;
+
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.sql.type.Values;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The arguments of a {@link SelectProgram} or {@link ModifyProgram}.
+ *
+ * @param rowLimit the most rows of this shard that the router can use
+ * @param spans what to visit of the first table, in order
+ */
+public record ScanArguments(
+    PageLimits pageLimits, long rowLimit, List<KeySpan> spans, @Nullable Object[] parameters) {
+  public byte[] encode() {
+    ByteWriter writer = new ByteWriter();
+    writer.writeVarInt(pageLimits.keyCount()).writeVarInt(pageLimits.byteCount());
+    writer.writeVarLong(rowLimit).writeList(spans, KeySpan::writeTo);
+    Values.writeAll(writer, parameters);
+    return writer.toByteArray();
+  }
+
+  static ScanArguments decode(byte[] arguments) {
+    ByteReader reader = new ByteReader(arguments);
+    return new ScanArguments(
+        new PageLimits(reader.readVarInt(), reader.readVarInt()),
+        reader.readVarLong(),
+        reader.readList(KeySpan::readFrom),
+        Values.readAll(reader));
+  }
+}

@@ -1,0 +1,51 @@
+package io.cellgate.sql.program;
+
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.shard.ShardProgram;
+import io.cellgate.core.shard.ShardView;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Joins, filters and then projects or aggregates the rows of one shard. It takes {@link
+ * ScanArguments} and outputs {@link EncodedRow}s.
+ *
+ * @param locking whether it locks the rows that pass the filters
+ */
+public record SelectProgram(List<TableScan> scans, boolean locking, RowOutput rowOutput)
+    implements ShardProgram {
+  @Override
+  public byte @Nullable [] execute(
+      ShardView view, byte[] arguments, byte @Nullable [] continuation, ByteWriter output) {
+    ScanArguments scanArguments = ScanArguments.decode(arguments);
+    PageBudget budget = new PageBudget(scanArguments.pageLimits());
+    PageWriter page =
+        switch (rowOutput) {
+          case Projection projection ->
+              new ProjectionPage(projection, scanArguments, budget, output);
+          case Aggregation aggregation ->
+              new AggregationPage(aggregation, scanArguments, budget, output);
+        };
+    return new JoinScanner(scans, locking, view, scanArguments, budget, page)
+        .scanPage(continuation);
+  }
+
+  /** The router computes the spans of the first table, so the node gets no conditions for it. */
+  public byte[] encode() {
+    List<TableScan> nodeScans = new ArrayList<>(scans);
+    nodeScans.set(0, scans.getFirst().removeKeyConditions());
+    ByteWriter writer = ProgramDecoder.Kind.SELECT.startProgram();
+    writer.writeList(nodeScans, TableScan::writeTo).writeBoolean(locking);
+    rowOutput.writeTo(writer.writeBoolean(rowOutput instanceof Aggregation));
+    return writer.toByteArray();
+  }
+
+  static SelectProgram readFrom(ByteReader reader) {
+    return new SelectProgram(
+        reader.readList(TableScan::readFrom),
+        reader.readBoolean(),
+        reader.readBoolean() ? Aggregation.readFrom(reader) : Projection.readFrom(reader));
+  }
+}

@@ -1,0 +1,55 @@
+package io.cellgate.sql.program;
+
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.sql.expression.BoundExpression;
+import io.cellgate.sql.schema.TableDefinition;
+import java.util.List;
+
+/**
+ * One level of a nested-loop join.
+ *
+ * @param firstSlot the slot of the table's first column in the joined row
+ * @param indexOnly whether the entries of a secondary index have all the columns that are read
+ * @param outer whether a row of NULLs stands in when no row satisfies {@code joinConditions}
+ * @param filters apply to the joined row, after any extension with NULLs
+ */
+public record TableScan(
+    GuardedTable table,
+    int firstSlot,
+    AccessPath path,
+    boolean indexOnly,
+    boolean outer,
+    List<BoundExpression> joinConditions,
+    List<BoundExpression> filters) {
+  public TableDefinition getDefinition() {
+    return table.definition();
+  }
+
+  /** Returns this scan without its key conditions, for a node that is sent the spans. */
+  public TableScan removeKeyConditions() {
+    AccessPath wholeIndex = new AccessPath(path.index(), List.of(), path.descending());
+    return new TableScan(table, firstSlot, wholeIndex, indexOnly, outer, joinConditions, filters);
+  }
+
+  void writeTo(ByteWriter writer) {
+    table.writeTo(writer);
+    writer.writeVarInt(firstSlot);
+    path.writeTo(writer);
+    writer.writeBoolean(indexOnly).writeBoolean(outer);
+    writer
+        .writeList(joinConditions, BoundExpression::writeTo)
+        .writeList(filters, BoundExpression::writeTo);
+  }
+
+  static TableScan readFrom(ByteReader reader) {
+    return new TableScan(
+        GuardedTable.readFrom(reader),
+        reader.readVarInt(),
+        AccessPath.readFrom(reader),
+        reader.readBoolean(),
+        reader.readBoolean(),
+        reader.readList(BoundExpression::readFrom),
+        reader.readList(BoundExpression::readFrom));
+  }
+}

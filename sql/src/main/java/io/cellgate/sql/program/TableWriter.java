@@ -1,0 +1,133 @@
+package io.cellgate.sql.program;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.shard.ShardView;
+import io.cellgate.sql.SqlError;
+import io.cellgate.sql.schema.IndexDefinition;
+import io.cellgate.sql.schema.Keys;
+import io.cellgate.sql.schema.RowFormat;
+import io.cellgate.sql.schema.StoredRow;
+import io.cellgate.sql.schema.TableDefinition;
+import io.cellgate.sql.type.Row;
+import io.cellgate.sql.type.TextFormat;
+import io.cellgate.sql.type.Values;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Changes the rows of one table together with all its indexes, readable or not. */
+final class TableWriter {
+  private final TableDefinition table;
+  private final ShardView view;
+
+  /** An existing row that has the same values as a new one in a unique index. */
+  record Duplicate(IndexDefinition index, byte[] rowBytes) {}
+
+  TableWriter(TableDefinition table, ShardView view) {
+    this.table = table;
+    this.view = view;
+  }
+
+  /** Locks the unique keys of {@code row} up to the first that another row has. */
+  @Nullable Duplicate findDuplicate(Row row) {
+    for (IndexDefinition index : table.indexes()) {
+      byte[] value = index.unique() ? view.getForUpdate(Keys.encodeKey(table, index, row)) : null;
+      if (value != null) {
+        return new Duplicate(
+            index, index.isPrimary() ? value : requireNonNull(view.getForUpdate(value)));
+      }
+    }
+    return null;
+  }
+
+  /** Writes a row for which {@link #findDuplicate} returned null. */
+  void insertRow(Row row, byte[] rowBytes) {
+    byte[] primaryKey = encodePrimaryKey(row);
+    view.put(primaryKey, rowBytes);
+    for (IndexDefinition index : getSecondaryIndexes()) {
+      view.put(Keys.encodeKey(table, index, row), primaryKey);
+    }
+  }
+
+  void deleteRow(Row row) {
+    byte[] primaryKey = encodePrimaryKey(row);
+    view.delete(primaryKey);
+    for (IndexDefinition index : getSecondaryIndexes()) {
+      deleteEntry(index, Keys.encodeKey(table, index, row), primaryKey);
+    }
+  }
+
+  /** Applies {@code update} to {@code storedRow}, and returns whether that changed it. */
+  boolean updateRow(
+      StoredRow storedRow, RowUpdate update, Row proposedRow, @Nullable Object[] parameters) {
+    @Nullable Object[] oldValues = storedRow.getValues();
+    @Nullable Object[] newValues = update.computeValues(table, oldValues, proposedRow, parameters);
+    if (newValues == null) {
+      return false;
+    }
+    int shardKey = table.shardKeyColumn();
+    if (Values.compare(table.getColumnType(shardKey), oldValues[shardKey], newValues[shardKey])
+        != 0) {
+      throw SqlError.unsupported(
+          "changing the shard key '%s'; delete the row and insert a new one"
+              .formatted(table.columns().get(shardKey).name()));
+    }
+    replaceRow(Row.of(oldValues), Row.of(newValues), RowFormat.encode(table, newValues));
+    return true;
+  }
+
+  DatabaseException createDuplicateError(IndexDefinition index, Row row) {
+    String entry =
+        index.columns().stream()
+            .map(column ->
+                TextFormat.formatString(
+                    table.getColumnType(column), requireNonNull(row.getValue(column))))
+            .collect(Collectors.joining("-"));
+    return SqlError.DUPLICATE_KEY.toException(
+        "Duplicate entry '%.192s' for key '%s.%s'".formatted(entry, table.name(), index.name()));
+  }
+
+  private void replaceRow(Row oldRow, Row newRow, byte[] newRowBytes) {
+    byte[] oldPrimaryKey = encodePrimaryKey(oldRow);
+    byte[] newPrimaryKey = encodePrimaryKey(newRow);
+    boolean moves = !Arrays.equals(oldPrimaryKey, newPrimaryKey);
+    if (moves) {
+      view.delete(oldPrimaryKey);
+      requireUnusedKey(table.getPrimaryKey(), newPrimaryKey, newRow);
+    }
+    view.put(newPrimaryKey, newRowBytes);
+    for (IndexDefinition index : getSecondaryIndexes()) {
+      byte[] oldKey = Keys.encodeKey(table, index, oldRow);
+      byte[] newKey = Keys.encodeKey(table, index, newRow);
+      if (moves || !Arrays.equals(oldKey, newKey)) {
+        deleteEntry(index, oldKey, oldPrimaryKey);
+        requireUnusedKey(index, newKey, newRow);
+        view.put(newKey, newPrimaryKey);
+      }
+    }
+  }
+
+  private void requireUnusedKey(IndexDefinition index, byte[] key, Row row) {
+    if (index.unique() && view.getForUpdate(key) != null) {
+      throw createDuplicateError(index, row);
+    }
+  }
+
+  private void deleteEntry(IndexDefinition index, byte[] key, byte[] primaryKey) {
+    // Until a unique index is backfilled, its entry can belong to another row with equal values.
+    if (index.readable() || !index.unique() || Arrays.equals(view.getForUpdate(key), primaryKey)) {
+      view.delete(key);
+    }
+  }
+
+  private byte[] encodePrimaryKey(Row row) {
+    return Keys.encodeKey(table, table.getPrimaryKey(), row);
+  }
+
+  private List<IndexDefinition> getSecondaryIndexes() {
+    return table.indexes().subList(1, table.indexes().size());
+  }
+}

@@ -1,0 +1,238 @@
+package io.cellgate.sql.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.error.ErrorCode;
+import io.cellgate.core.shard.Transaction;
+import io.cellgate.sql.SqlError;
+import io.cellgate.sql.program.PageLimits;
+import io.cellgate.sql.testing.MemoryCluster;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What executions send to shards, and how they pause, fail and use memory. */
+class ExecutionTest {
+  private static final int SHARD_COUNT = 4;
+  private static final int ROW_COUNT = 400;
+
+  private final TestDatabase database = new TestDatabase(SHARD_COUNT, new PageLimits(16, 1 << 20));
+  private final MemoryCluster cluster = database.cluster;
+
+  @BeforeEach
+  void loadRows() {
+    database.run("CREATE TABLE stock (id INT PRIMARY KEY, quantity INT, note VARCHAR(300))");
+    database.run(
+        IntStream.range(0, ROW_COUNT)
+            .mapToObj(id -> "(%d, %d, '%0200d')".formatted(id, id % 10, id))
+            .collect(Collectors.joining(", ", "INSERT INTO stock VALUES ", "")));
+    cluster.startRecording();
+  }
+
+  @Test
+  void pointReadIsOneGuardedGet() {
+    assertThat(database.run("SELECT quantity FROM stock WHERE id = 17")).containsExactly("7");
+    assertThat(getBatchSizes()).containsExactly(1);
+    assertThat(cluster.getOperations()).containsExactly("requireValue", "get");
+  }
+
+  @Test
+  void multiKeyReadIsOneRequestPerShard() {
+    assertThat(database.run("SELECT id FROM stock WHERE id IN (1,2,3,4,5,6,7,8,9,10,11,12)"))
+        .hasSize(12);
+    assertThat(getBatchSizes()).containsExactly(SHARD_COUNT);
+    assertThat(cluster.getOperations()).filteredOn("get"::equals).hasSize(12);
+  }
+
+  @Test
+  void writesByPrimaryKeyLockBeforeReadingAndCommitInOneRequest() {
+    for (String sql :
+        List.of(
+            "UPDATE stock SET quantity = quantity - 1 WHERE id = 17 AND quantity > 0",
+            "INSERT INTO stock VALUES (17, 1, '') ON DUPLICATE KEY UPDATE quantity = quantity + 1")) {
+      cluster.startRecording();
+      database.run(sql);
+      assertThat(getBatchSizes()).containsExactly(1);
+      assertThat(cluster.getOperations()).containsExactly("requireValue", "getForUpdate", "put");
+    }
+    assertThat(database.run("SELECT quantity FROM stock WHERE id = 17")).containsExactly("7");
+  }
+
+  @Test
+  void limitsEndScansEarly() {
+    for (String sql :
+        List.of(
+            "SELECT id FROM stock LIMIT 3",
+            "SELECT id FROM stock ORDER BY id DESC LIMIT 3",
+            "SELECT id, COUNT(*) FROM stock GROUP BY id LIMIT 3",
+            "SELECT MAX(id) FROM stock")) {
+      cluster.startRecording();
+      database.run(sql);
+      assertThat(getBatchSizes()).as(sql).containsExactly(SHARD_COUNT);
+    }
+    assertThat(cluster.getOperations()).filteredOn("advance"::equals).hasSize(SHARD_COUNT);
+  }
+
+  @Test
+  void selectLimitAppliesOnlyToQueriesWithoutLimit() {
+    database.selectLimit = 2;
+    assertThat(database.run("SELECT id FROM stock")).hasSize(2);
+    assertThat(database.run("SELECT id FROM stock LIMIT 5")).hasSize(5);
+    assertThat(database.run("DELETE FROM stock WHERE quantity = 1 ORDER BY id"))
+        .containsExactly("affected 40, matched 40");
+  }
+
+  @Test
+  void fullSinkPausesFetching() {
+    TestStatement statement = startPausedScan();
+    assertThat(statement.rows).hasSize(5);
+    assertThat(getBatchSizes()).containsExactly(SHARD_COUNT);
+
+    statement.rowCapacity = Integer.MAX_VALUE;
+    assertThat(database.finish(statement))
+        .isEqualTo(IntStream.range(0, ROW_COUNT).mapToObj(String::valueOf).toList());
+  }
+
+  @Test
+  void cancellingPausedQueryFailsItAtOnce() {
+    TestStatement statement = startPausedScan();
+    DatabaseException error = ClusterError.INTERRUPTED.toException("killed");
+    statement.execution.cancel(error);
+    assertThat(statement.error).isSameAs(error);
+  }
+
+  @Test
+  void cancellingWriteReportsItsRealOutcome() {
+    DatabaseException error = ClusterError.INTERRUPTED.toException("killed");
+    TestStatement committing = database.create("DELETE FROM stock WHERE id = 1", null);
+    committing.execution.resume();
+    committing.execution.cancel(error);
+    assertThat(database.finish(committing)).containsExactly("affected 1, matched 1");
+
+    TestStatement paging = database.create("DELETE FROM stock", null);
+    paging.execution.resume();
+    paging.execution.cancel(error);
+    assertThatThrownBy(() -> database.finish(paging)).isSameAs(error);
+    assertThat(database.run("SELECT COUNT(*) FROM stock")).containsExactly("399");
+  }
+
+  @Test
+  void onlyStatementsThatRetainRowsNeedQueryMemory() {
+    database.resources = new QueryResources(PageLimits.DEFAULT, 40_000, 1 << 20);
+    assertThat(database.run("SELECT * FROM stock ORDER BY id")).hasSize(ROW_COUNT);
+    assertThat(database.run("SELECT * FROM stock ORDER BY note DESC LIMIT 5")).hasSize(5);
+    assertThat(database.run("SELECT id, MAX(note) FROM stock GROUP BY id")).hasSize(ROW_COUNT);
+    assertFails("SELECT * FROM stock ORDER BY note", SqlError.QUERY_MEMORY_EXCEEDED);
+    assertFails("SELECT DISTINCT note FROM stock", SqlError.QUERY_MEMORY_EXCEEDED);
+    assertFails("SELECT note FROM stock GROUP BY note", SqlError.QUERY_MEMORY_EXCEEDED);
+    assertFails("SELECT COUNT(DISTINCT note) FROM stock", SqlError.QUERY_MEMORY_EXCEEDED);
+
+    database.resources = new QueryResources(PageLimits.DEFAULT, 1 << 20, 40_000);
+    assertFails("SELECT * FROM stock ORDER BY note", ClusterError.OVERLOADED);
+  }
+
+  @Test
+  void transactionReadsItsOwnWritesAndHidesThemUntilCommit() {
+    Transaction transaction = database.beginTransaction();
+    database.run("UPDATE stock SET quantity = 100 WHERE id < 50", transaction);
+    String count = "SELECT COUNT(*) FROM stock WHERE quantity = 100";
+    assertThat(database.run(count, transaction)).containsExactly("50");
+    assertThat(database.run(count)).containsExactly("0");
+  }
+
+  @Test
+  void forUpdateLocksExactlyTheMatchingRows() {
+    database.run("SELECT id FROM stock WHERE quantity = 3 FOR UPDATE", database.beginTransaction());
+    assertThat(cluster.getOperations()).filteredOn("getForUpdate"::equals).hasSize(40);
+  }
+
+  @Test
+  void plansOfAnOlderTableVersionFail() {
+    List<TestStatement> statements =
+        Stream.of(
+                "SELECT * FROM stock WHERE id = 1",
+                "SELECT COUNT(*) FROM stock",
+                "INSERT INTO stock VALUES (-1, 0, '')",
+                "DELETE FROM stock WHERE id = 1")
+            .map(sql -> database.create(sql, null))
+            .toList();
+    database.run("CREATE INDEX by_quantity ON stock (quantity)");
+    for (TestStatement statement : statements) {
+      assertThatThrownBy(() -> database.finish(statement))
+          .matches(error -> ((DatabaseException) error).hasCode(ClusterError.SCHEMA_CHANGED));
+    }
+  }
+
+  @Test
+  void generatesIdsAboveExplicitOnes() {
+    database.run("CREATE TABLE items (id INT AUTO_INCREMENT PRIMARY KEY, name CHAR(1))");
+    StatementResult explicit = runWrite("INSERT INTO items VALUES (5000000, 'a')");
+    assertThat(explicit).isEqualTo(new StatementResult(1, 1, 5_000_000, false));
+
+    StatementResult generated =
+        runWrite("INSERT INTO items VALUES (NULL, 'b'), (0, 'c'), (DEFAULT, 'd')");
+    long firstId = generated.lastInsertId();
+    assertThat(generated.idGenerated()).isTrue();
+    assertThat(
+            database.run(
+                "SELECT id - %d, name FROM items WHERE id > 5000000 ORDER BY id"
+                    .formatted(firstId)))
+        .containsExactly("0 | b", "1 | c", "2 | d");
+
+    database.zeroAutoIncrementKept = true;
+    runWrite("INSERT INTO items VALUES (0, 'z')");
+    assertThat(database.run("SELECT name FROM items WHERE id = 0")).containsExactly("z");
+  }
+
+  @Test
+  void updateTimestampChangesOnlyWithTheRow() {
+    database.run(
+        "CREATE TABLE notes (id INT PRIMARY KEY, text CHAR(1),"
+            + " updated DATETIME(2) DEFAULT CURRENT_TIMESTAMP(2) ON UPDATE CURRENT_TIMESTAMP(2))");
+    database.run("INSERT INTO notes (id, text) VALUES (1, 'a'), (2, 'b')");
+    database.advanceClock(Duration.ofDays(1));
+    database.run("UPDATE notes SET text = 'b'");
+    assertThat(database.run("SELECT updated FROM notes ORDER BY id"))
+        .containsExactly("2030-01-03 03:04:05.67", "2030-01-02 03:04:05.67");
+  }
+
+  @Test
+  void planWithVariableIsNotCacheable() {
+    assertThat(database.create("SELECT id FROM stock WHERE id = 7", null).plan.isCacheable())
+        .isTrue();
+    TestStatement statement = database.create("SELECT id FROM stock WHERE id = @id", null);
+    assertThat(statement.plan.isCacheable()).isFalse();
+    assertThat(database.finish(statement)).containsExactly("7");
+  }
+
+  private TestStatement startPausedScan() {
+    TestStatement statement = database.create("SELECT id FROM stock ORDER BY id", null);
+    statement.rowCapacity = 5;
+    statement.execution.resume();
+    database.loop.runUntil(statement::isFull);
+    assertThat(database.loop.runNextTask()).isFalse();
+    return statement;
+  }
+
+  private StatementResult runWrite(String sql) {
+    TestStatement statement = database.create(sql, null);
+    database.finish(statement);
+    return statement.result;
+  }
+
+  private void assertFails(String sql, ErrorCode expected) {
+    assertThatThrownBy(() -> database.run(sql), sql)
+        .matches(error -> error instanceof DatabaseException e && e.hasCode(expected));
+  }
+
+  private List<Integer> getBatchSizes() {
+    return cluster.getBatches().stream().map(List::size).toList();
+  }
+}

@@ -1,0 +1,204 @@
+package io.cellgate.sql.execution;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.runtime.Callback;
+import io.cellgate.core.runtime.EventLoop;
+import io.cellgate.core.shard.Cluster;
+import io.cellgate.core.shard.KeyRange;
+import io.cellgate.core.shard.ShardSession;
+import io.cellgate.core.shard.Transaction;
+import io.cellgate.sql.ast.DdlStatement;
+import io.cellgate.sql.catalog.AutoIncrementAllocator;
+import io.cellgate.sql.catalog.CatalogCache;
+import io.cellgate.sql.catalog.DdlExecutor;
+import io.cellgate.sql.expression.SessionValue;
+import io.cellgate.sql.parser.NormalizedStatement;
+import io.cellgate.sql.parser.Normalizer;
+import io.cellgate.sql.parser.Parser;
+import io.cellgate.sql.plan.Plan;
+import io.cellgate.sql.plan.PlanContext;
+import io.cellgate.sql.plan.Planner;
+import io.cellgate.sql.program.PageLimits;
+import io.cellgate.sql.program.ProgramDecoder;
+import io.cellgate.sql.schema.IndexDefinition;
+import io.cellgate.sql.schema.Keys;
+import io.cellgate.sql.schema.ShardHash;
+import io.cellgate.sql.schema.StoredRow;
+import io.cellgate.sql.schema.TableDefinition;
+import io.cellgate.sql.testing.MemoryCluster;
+import io.cellgate.sql.type.Literals;
+import io.cellgate.sql.type.SqlType;
+import java.time.Duration;
+import java.time.LocalDateTime;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** Parses, plans and runs SQL on a {@link MemoryCluster}, in the database "app". */
+final class TestDatabase implements StatementEnvironment {
+  private static final long MEMORY_BYTES = 64 << 20;
+
+  final TestLoop loop = new TestLoop();
+  final MemoryCluster cluster;
+  final CatalogCache catalogCache = new CatalogCache();
+  QueryResources resources;
+  long selectLimit = Long.MAX_VALUE;
+  boolean zeroAutoIncrementKept;
+  private final AutoIncrementAllocator allocator = new AutoIncrementAllocator(catalogCache);
+  private LocalDateTime now = LocalDateTime.of(2030, 1, 2, 3, 4, 5, 678_901_000);
+
+  TestDatabase(int shardCount, PageLimits pageLimits) {
+    cluster = new MemoryCluster(shardCount, new ProgramDecoder(), loop::execute);
+    resources = new QueryResources(pageLimits, MEMORY_BYTES, MEMORY_BYTES);
+  }
+
+  /** Runs an autocommit statement and returns its rows, or one line of counts for a write. */
+  List<String> run(String sql) {
+    if (Parser.parse(sql).statement() instanceof DdlStatement ddl) {
+      CompletableFuture<Long> done = new CompletableFuture<>();
+      new DdlExecutor(cluster, loop, catalogCache)
+          .execute(ddl, "app", "root", Callback.of(done::complete, done::completeExceptionally));
+      loop.runUntil(done::isDone);
+      if (done.isCompletedExceptionally()) {
+        throw (DatabaseException) done.exceptionNow();
+      }
+      return List.of();
+    }
+    return finish(create(sql, null));
+  }
+
+  List<String> run(String sql, ShardSession session) {
+    return finish(create(sql, session));
+  }
+
+  /** Returns a statement that has not started. It is autocommit if {@code session} is null. */
+  TestStatement create(String sql, ShardSession session) {
+    byte[] text = sql.getBytes(UTF_8);
+    NormalizedStatement normalized = new Normalizer().normalize(text, 0, text.length);
+    Object[] parameters = normalized.getParameters().stream().map(Literals::toValue).toArray();
+    List<SqlType> types = Arrays.stream(parameters).map(SqlType::ofValue).toList();
+    Plan plan =
+        Planner.createPlan(
+            normalized.parse(), new PlanContext(catalogCache.getCatalog(), "app", types, _ -> 7L));
+    ExecutionContext context =
+        session != null
+            ? new ExecutionContext(this, session, false, parameters)
+            : switch (plan.getAccess()) {
+              case ROUTER -> new ExecutionContext(this, null, false, parameters);
+              case READ -> new ExecutionContext(this, cluster.openCut(0, 0), false, parameters);
+              case LOCK, WRITE -> new ExecutionContext(this, beginTransaction(), true, parameters);
+            };
+    return new TestStatement(plan, context);
+  }
+
+  List<String> finish(TestStatement statement) {
+    statement.execution.resume();
+    loop.runUntil(statement::isFinished);
+    assertThat(resources.getUsedBytes()).as("query memory after the statement").isZero();
+    if (statement.error != null) {
+      throw statement.error;
+    }
+    if (statement.plan.getAccess() != Plan.Access.WRITE) {
+      return statement.rows;
+    }
+    StatementResult result = statement.result;
+    return List.of(
+        "affected %d, matched %d".formatted(result.affectedRows(), result.matchedRows()));
+  }
+
+  Transaction beginTransaction() {
+    return cluster.beginTransaction(0, 0);
+  }
+
+  void advanceClock(Duration duration) {
+    now = now.plus(duration);
+  }
+
+  /** Asserts that each row is on its shard, and that the indexes have exactly the rows' entries. */
+  void assertStorageIsConsistent() {
+    for (TableDefinition table : catalogCache.getCatalog().getTables("app")) {
+      for (int shard = 0; shard < cluster.getShardCount(); shard++) {
+        NavigableMap<byte[], byte[]> entries = cluster.getEntries(shard);
+        NavigableMap<byte[], byte[]> expected = new TreeMap<>(KeyRange.KEY_ORDER);
+        for (byte[] rowBytes : selectIndex(entries, table, table.getPrimaryKey()).values()) {
+          StoredRow row = new StoredRow(table).reset(rowBytes);
+          int shardKey = table.shardKeyColumn();
+          assertThat(
+                  ShardHash.getShard(
+                      table.getColumnType(shardKey),
+                      row.getValue(shardKey),
+                      cluster.getShardCount()))
+              .isEqualTo(shard);
+          byte[] primaryKey = Keys.encodeKey(table, table.getPrimaryKey(), row);
+          for (IndexDefinition index : table.indexes()) {
+            byte[] value = index.isPrimary() ? rowBytes : primaryKey;
+            assertThat(expected.put(Keys.encodeKey(table, index, row), value)).isNull();
+          }
+        }
+        assertThat(
+                table.indexes().stream()
+                    .flatMap(index -> format(selectIndex(entries, table, index))))
+            .containsExactlyElementsOf(format(expected).toList());
+      }
+    }
+  }
+
+  private static NavigableMap<byte[], byte[]> selectIndex(
+      NavigableMap<byte[], byte[]> entries, TableDefinition table, IndexDefinition index) {
+    return KeyRange.ofPrefix(Keys.getIndexPrefix(table.id(), index.id())).selectFrom(entries);
+  }
+
+  private static Stream<String> format(Map<byte[], byte[]> entries) {
+    HexFormat hex = HexFormat.of();
+    return entries.entrySet().stream()
+        .map(entry -> hex.formatHex(entry.getKey()) + "=" + hex.formatHex(entry.getValue()));
+  }
+
+  @Override
+  public Cluster getCluster() {
+    return cluster;
+  }
+
+  @Override
+  public EventLoop getLoop() {
+    return loop;
+  }
+
+  @Override
+  public AutoIncrementAllocator getAllocator() {
+    return allocator;
+  }
+
+  @Override
+  public QueryResources getResources() {
+    return resources;
+  }
+
+  @Override
+  public Object getSessionValue(SessionValue value) {
+    return value == SessionValue.NOW ? now : null;
+  }
+
+  @Override
+  public long getSelectLimit() {
+    return selectLimit;
+  }
+
+  @Override
+  public boolean isReadingPrimaries() {
+    return false;
+  }
+
+  @Override
+  public boolean isZeroAutoIncrementKept() {
+    return zeroAutoIncrementKept;
+  }
+}

@@ -1,0 +1,69 @@
+package io.cellgate.sql.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.core.runtime.EventLoop;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** An event loop that a test drives, with simulated time. */
+final class TestLoop implements EventLoop {
+  private record Task(long dueNanos, long sequence, Runnable action) {}
+
+  private final PriorityQueue<Task> tasks =
+      new PriorityQueue<>(
+          Comparator.comparingLong(Task::dueNanos).thenComparingLong(Task::sequence));
+  private final RandomGenerator random = new SplittableRandom(1);
+  private long nowNanos;
+  private long nextSequence;
+
+  /** Returns false if no task was pending. */
+  boolean runNextTask() {
+    Task task = tasks.poll();
+    if (task == null) {
+      return false;
+    }
+    nowNanos = task.dueNanos;
+    task.action.run();
+    return true;
+  }
+
+  void runUntil(BooleanSupplier condition) {
+    while (!condition.getAsBoolean()) {
+      assertThat(runNextTask()).as("a task is pending").isTrue();
+    }
+  }
+
+  @Override
+  public long nanoTime() {
+    return nowNanos;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    schedule(0, task);
+  }
+
+  @Override
+  public Cancellable schedule(long delayNanos, Runnable action) {
+    Task task = new Task(nowNanos + delayNanos, nextSequence++, action);
+    tasks.add(task);
+    return () -> tasks.remove(task);
+  }
+
+  @Override
+  public <T> void executeBlocking(Callable<T> work, Consumer<T> callback) {
+    throw new UnsupportedOperationException("the SQL layer does no blocking work");
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+}
