@@ -335,7 +335,7 @@ final class QueryParser {
     }
     if (target != null
         && !target.equals(Objects.requireNonNullElse(table.alias(), table.name().name()))) {
-      throw SqlError.UNKNOWN_TABLE_IN_DELETE.toException(
+      throw SqlError.UNKNOWN_TABLE_IN_CONTEXT.toException(
           "Unknown table '" + target + "' in MULTI DELETE");
     }
     return new Statement.Delete(table, parseCondition("WHERE"), parseOrderBy(), parseLimit());

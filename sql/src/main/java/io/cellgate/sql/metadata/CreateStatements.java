@@ -1,0 +1,149 @@
+package io.cellgate.sql.metadata;
+
+import io.cellgate.sql.catalog.Database;
+import io.cellgate.sql.schema.ColumnDefinition;
+import io.cellgate.sql.schema.DefaultKind;
+import io.cellgate.sql.schema.IndexDefinition;
+import io.cellgate.sql.schema.TableDefinition;
+import io.cellgate.sql.type.Collation;
+import io.cellgate.sql.type.SqlType;
+import io.cellgate.sql.type.TextFormat;
+import io.cellgate.sql.type.TypeFamily;
+import io.cellgate.sql.type.TypeKind;
+import java.util.HexFormat;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Prints the statements that recreate a database or table, here or in MySQL. */
+final class CreateStatements {
+  private CreateStatements() {}
+
+  static String formatDatabase(Database database, boolean ifNotExists) {
+    return "CREATE DATABASE %s%s /*!40100 DEFAULT CHARACTER SET %s COLLATE %s */"
+        .formatted(
+            ifNotExists ? "/*!32312 IF NOT EXISTS*/ " : "",
+            quoteIdentifier(database.name()),
+            database.collation().getCharacterSet(),
+            database.collation().getName());
+  }
+
+  static String formatTable(TableDefinition table, long autoIncrementStart) {
+    String elements =
+        Stream.concat(
+                table.columns().stream().map(column -> formatColumn(column, table.collation())),
+                table.indexes().stream()
+                    .filter(IndexDefinition::readable)
+                    .map(index -> formatIndex(table, index)))
+            .collect(Collectors.joining(",\n  "));
+    StringBuilder text =
+        new StringBuilder(
+            "CREATE TABLE %s (\n  %s\n) ENGINE=%s"
+                .formatted(quoteIdentifier(table.name()), elements, SchemaTables.ENGINE));
+    if (autoIncrementStart > 1) {
+      text.append(" AUTO_INCREMENT=").append(autoIncrementStart);
+    }
+    text.append(" DEFAULT CHARSET=")
+        .append(table.collation().getCharacterSet())
+        .append(" COLLATE=")
+        .append(table.collation().getName());
+    if (!table.comment().isEmpty()) {
+      text.append(" COMMENT=").append(quoteString(table.comment()));
+    }
+    if (table.shardKeyColumn() != table.getPrimaryKey().columns().getFirst()) {
+      text.append("\nPARTITION BY KEY (")
+          .append(quoteColumn(table, table.shardKeyColumn()))
+          .append(')');
+    }
+    return text.toString();
+  }
+
+  /** Returns the default as SHOW COLUMNS prints it, or null if it is NULL or there is none. */
+  static @Nullable String formatDefault(ColumnDefinition column) {
+    if (column.defaultKind() == DefaultKind.CURRENT_TIMESTAMP) {
+      return formatCurrentTimestamp(column.type());
+    }
+    return switch (column.defaultValue()) {
+      case null -> null;
+      case byte[] bytes ->
+          bytes.length == 0 ? "" : "0x" + HexFormat.of().withUpperCase().formatHex(bytes);
+      case Object value ->
+          column.type().kind() == TypeKind.BIT
+              ? "b'" + value + "'"
+              : TextFormat.formatString(column.type(), value);
+    };
+  }
+
+  static String formatCurrentTimestamp(SqlType type) {
+    return "CURRENT_TIMESTAMP" + (type.scale() == 0 ? "" : "(" + type.scale() + ")");
+  }
+
+  static boolean isCollated(SqlType type) {
+    return type.getFamily() == TypeFamily.STRING && type.kind() != TypeKind.JSON;
+  }
+
+  static String quoteColumn(TableDefinition table, int column) {
+    return quoteIdentifier(table.columns().get(column).name());
+  }
+
+  static String quoteIdentifier(String name) {
+    return "`" + name.replace("`", "``") + "`";
+  }
+
+  private static String formatColumn(ColumnDefinition column, Collation tableCollation) {
+    SqlType type = column.type();
+    StringBuilder text =
+        new StringBuilder(quoteIdentifier(column.name())).append(' ').append(type.toSql());
+    if (isCollated(type) && type.collation() != tableCollation) {
+      text.append(" CHARACTER SET ")
+          .append(type.collation().getCharacterSet())
+          .append(" COLLATE ")
+          .append(type.collation().getName());
+    }
+    if (!column.nullable()) {
+      text.append(" NOT NULL");
+    } else if (type.kind() == TypeKind.TIMESTAMP) {
+      text.append(" NULL");
+    }
+    String defaultText = formatDefault(column);
+    if (defaultText != null) {
+      boolean literal =
+          column.defaultKind() == DefaultKind.CURRENT_TIMESTAMP
+              || type.kind() == TypeKind.BIT
+              || (type.getFamily() == TypeFamily.BYTES && !defaultText.isEmpty());
+      text.append(" DEFAULT ").append(literal ? defaultText : quoteString(defaultText));
+    } else if (column.nullable() && type.kind() != TypeKind.TEXT && type.kind() != TypeKind.BLOB) {
+      text.append(" DEFAULT NULL");
+    }
+    if (column.onUpdateCurrentTimestamp()) {
+      text.append(" ON UPDATE ").append(formatCurrentTimestamp(type));
+    }
+    if (column.autoIncrement()) {
+      text.append(" AUTO_INCREMENT");
+    }
+    if (!column.comment().isEmpty()) {
+      text.append(" COMMENT ").append(quoteString(column.comment()));
+    }
+    return text.toString();
+  }
+
+  private static String formatIndex(TableDefinition table, IndexDefinition index) {
+    String prefix =
+        index.isPrimary()
+            ? "PRIMARY KEY"
+            : (index.unique() ? "UNIQUE KEY " : "KEY ") + quoteIdentifier(index.name());
+    return index.columns().stream()
+        .map(column -> quoteColumn(table, column))
+        .collect(Collectors.joining(",", prefix + " (", ")"));
+  }
+
+  private static String quoteString(String text) {
+    return "'"
+        + text.replace("\\", "\\\\")
+            .replace("'", "''")
+            .replace("\0", "\\0")
+            .replace("\n", "\\n")
+            .replace("\r", "\\r")
+        + "'";
+  }
+}

@@ -1,0 +1,118 @@
+package io.cellgate.sql.metadata;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cellgate.sql.ast.Expression;
+import io.cellgate.sql.ast.Select;
+import io.cellgate.sql.ast.ShowStatement;
+import io.cellgate.sql.ast.Statement;
+import io.cellgate.sql.ast.TableSource;
+import io.cellgate.sql.catalog.Catalog;
+import io.cellgate.sql.type.Collation;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Rewrites SHOW, DESCRIBE and queries on information_schema as a SELECT from constant rows. */
+public final class MetadataQueries {
+  private MetadataQueries() {}
+
+  public static boolean isMetadataQuery(Statement statement, @Nullable String currentDatabase) {
+    return statement instanceof ShowStatement
+        || (statement instanceof Select select
+            && readsInformationSchema(select.from(), currentDatabase));
+  }
+
+  /** Rewrites a statement for which {@link #isMetadataQuery} holds. Its parameters stay. */
+  public static Select rewrite(
+      Statement statement, Catalog catalog, @Nullable String currentDatabase, String currentUser) {
+    if (statement instanceof ShowStatement show) {
+      return rewriteShow(
+          show,
+          new ShowResults(show, catalog, currentDatabase, currentUser)
+              .createTable()
+              .toInline("result"));
+    }
+    Select select = (Select) statement;
+    TableSource from = replaceTables(requireNonNull(select.from()), catalog, currentDatabase);
+    // Dump tools and drivers filter the tables of features that we lack with subqueries, which the
+    // planner refuses. A filter on no rows has no effect.
+    Expression where = isEmpty(from) ? null : select.where();
+    return new Select(
+        select.distinct(),
+        select.items(),
+        from,
+        where,
+        select.groupBy(),
+        select.having(),
+        select.orderBy(),
+        select.limit(),
+        select.offset(),
+        select.lock(),
+        select.maxExecutionMillis());
+  }
+
+  private static Select rewriteShow(ShowStatement show, TableSource.Inline rows) {
+    Expression pattern = show.like();
+    Expression name = new Expression.Column(null, rows.columns().getFirst().name());
+    Expression subject =
+        switch (show.subject()) {
+          case DATABASES, TABLES, TABLE_STATUS ->
+              new Expression.Collate(name, Collation.BIN.getName());
+          default -> name;
+        };
+    Expression where = pattern == null ? show.where() : new Expression.Like(subject, pattern, null);
+    return new Select(
+        false,
+        List.of(new Select.AllColumns(null)),
+        rows,
+        where,
+        List.of(),
+        null,
+        List.of(),
+        null,
+        null,
+        Select.Lock.NONE,
+        0);
+  }
+
+  private static boolean readsInformationSchema(
+      @Nullable TableSource source, @Nullable String currentDatabase) {
+    return switch (source) {
+      case TableSource.Table table ->
+          Catalog.isInformationSchema(
+              table.name().database() == null ? currentDatabase : table.name().database());
+      case TableSource.Join join ->
+          readsInformationSchema(join.left(), currentDatabase)
+              || readsInformationSchema(join.right(), currentDatabase);
+      case null, default -> false;
+    };
+  }
+
+  private static TableSource replaceTables(
+      TableSource source, Catalog catalog, @Nullable String currentDatabase) {
+    return switch (source) {
+      case TableSource.Table table when readsInformationSchema(table, currentDatabase) ->
+          InformationSchema.createTable(table.name().name(), catalog)
+              .toInline(Objects.requireNonNullElse(table.alias(), table.name().name()));
+      case TableSource.Join join ->
+          new TableSource.Join(
+              join.type(),
+              replaceTables(join.left(), catalog, currentDatabase),
+              replaceTables(join.right(), catalog, currentDatabase),
+              join.condition(),
+              join.usingColumns());
+      default -> source;
+    };
+  }
+
+  private static boolean isEmpty(TableSource source) {
+    return switch (source) {
+      case TableSource.Inline inline -> inline.rows().isEmpty();
+      case TableSource.Join join ->
+          isEmpty(join.left())
+              || (join.type() == TableSource.JoinType.INNER && isEmpty(join.right()));
+      default -> false;
+    };
+  }
+}

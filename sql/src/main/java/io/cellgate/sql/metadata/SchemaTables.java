@@ -1,0 +1,255 @@
+package io.cellgate.sql.metadata;
+
+import io.cellgate.sql.schema.ColumnDefinition;
+import io.cellgate.sql.schema.DefaultKind;
+import io.cellgate.sql.schema.IndexDefinition;
+import io.cellgate.sql.schema.TableDefinition;
+import io.cellgate.sql.type.SqlType;
+import io.cellgate.sql.type.TypeKind;
+import io.cellgate.sql.type.TypeNames;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The information_schema tables that describe user tables, with MySQL 8.0's columns. */
+final class SchemaTables {
+  static final String CATALOG_NAME = "def";
+  static final String ENGINE = "InnoDB";
+
+  private static final int MAX_BYTES_PER_CHARACTER = 4;
+
+  private SchemaTables() {}
+
+  /** Row counts and sizes would need a read of every shard, so they are 0. */
+  static MetadataTable describeTables(List<TableDefinition> tables) {
+    MetadataTable result =
+        new MetadataTable(
+            """
+            TABLE_CATALOG TABLE_SCHEMA TABLE_NAME TABLE_TYPE ENGINE #VERSION ROW_FORMAT #TABLE_ROWS
+            #AVG_ROW_LENGTH #DATA_LENGTH #MAX_DATA_LENGTH #INDEX_LENGTH #DATA_FREE #AUTO_INCREMENT
+            CREATE_TIME UPDATE_TIME CHECK_TIME TABLE_COLLATION #CHECKSUM CREATE_OPTIONS TABLE_COMMENT
+            """);
+    for (TableDefinition table : tables) {
+      result.addRow(
+          CATALOG_NAME,
+          table.database(),
+          table.name(),
+          "BASE TABLE",
+          ENGINE,
+          10,
+          "Dynamic",
+          0,
+          0,
+          0,
+          0,
+          0,
+          0,
+          null,
+          null,
+          null,
+          null,
+          table.collation().getName(),
+          null,
+          "",
+          table.comment());
+    }
+    return result;
+  }
+
+  static MetadataTable describeColumns(List<TableDefinition> tables) {
+    MetadataTable result =
+        new MetadataTable(
+            """
+            TABLE_CATALOG TABLE_SCHEMA TABLE_NAME COLUMN_NAME #ORDINAL_POSITION COLUMN_DEFAULT
+            IS_NULLABLE DATA_TYPE #CHARACTER_MAXIMUM_LENGTH #CHARACTER_OCTET_LENGTH #NUMERIC_PRECISION
+            #NUMERIC_SCALE #DATETIME_PRECISION CHARACTER_SET_NAME COLLATION_NAME COLUMN_TYPE COLUMN_KEY
+            EXTRA PRIVILEGES COLUMN_COMMENT GENERATION_EXPRESSION #SRS_ID
+            """);
+    for (TableDefinition table : tables) {
+      for (int ordinal = 0; ordinal < table.columns().size(); ordinal++) {
+        ColumnDefinition column = table.columns().get(ordinal);
+        SqlType type = column.type();
+        boolean hasLength = type.getFamily().isStringOrBytes() && type.kind() != TypeKind.JSON;
+        boolean collated = CreateStatements.isCollated(type);
+        long bytesPerCharacter =
+            collated && type.kind() != TypeKind.TEXT ? MAX_BYTES_PER_CHARACTER : 1;
+        result.addRow(
+            CATALOG_NAME,
+            table.database(),
+            table.name(),
+            column.name(),
+            ordinal + 1,
+            CreateStatements.formatDefault(column),
+            column.nullable() ? "YES" : "NO",
+            TypeNames.getName(type),
+            hasLength ? type.length() : null,
+            hasLength ? bytesPerCharacter * type.length() : null,
+            getPrecision(type),
+            type.getFamily().isExactNumber() && type.kind() != TypeKind.BIT ? type.scale() : null,
+            type.getFamily().isTemporal() && type.kind() != TypeKind.DATE ? type.scale() : null,
+            collated ? type.collation().getCharacterSet() : null,
+            collated ? type.collation().getName() : null,
+            type.toSql(),
+            getColumnKey(table, ordinal),
+            getExtra(column),
+            "select,insert,update,references",
+            column.comment(),
+            "",
+            null);
+      }
+    }
+    return result;
+  }
+
+  /** An index that is not backfilled yet is listed as invisible. */
+  static MetadataTable describeIndexes(List<TableDefinition> tables) {
+    MetadataTable result =
+        new MetadataTable(
+            """
+            TABLE_CATALOG TABLE_SCHEMA TABLE_NAME #NON_UNIQUE INDEX_SCHEMA INDEX_NAME #SEQ_IN_INDEX
+            COLUMN_NAME COLLATION #CARDINALITY #SUB_PART PACKED NULLABLE INDEX_TYPE COMMENT
+            INDEX_COMMENT IS_VISIBLE EXPRESSION
+            """);
+    for (TableDefinition table : tables) {
+      for (IndexDefinition index : table.indexes()) {
+        for (int part = 0; part < index.columns().size(); part++) {
+          ColumnDefinition column = table.columns().get(index.columns().get(part));
+          result.addRow(
+              CATALOG_NAME,
+              table.database(),
+              table.name(),
+              index.unique() ? 0 : 1,
+              table.database(),
+              index.name(),
+              part + 1,
+              column.name(),
+              "A",
+              0,
+              null,
+              null,
+              column.nullable() ? "YES" : "",
+              "BTREE",
+              index.readable() ? "" : "unfinished",
+              "",
+              index.readable() ? "YES" : "NO",
+              null);
+        }
+      }
+    }
+    return result;
+  }
+
+  static MetadataTable describeConstraints(List<TableDefinition> tables) {
+    MetadataTable result =
+        new MetadataTable(
+            "CONSTRAINT_CATALOG CONSTRAINT_SCHEMA CONSTRAINT_NAME TABLE_SCHEMA TABLE_NAME CONSTRAINT_TYPE ENFORCED");
+    for (TableDefinition table : tables) {
+      for (IndexDefinition index : getUniqueKeys(table)) {
+        result.addRow(
+            CATALOG_NAME,
+            table.database(),
+            index.name(),
+            table.database(),
+            table.name(),
+            index.isPrimary() ? "PRIMARY KEY" : "UNIQUE",
+            "YES");
+      }
+    }
+    return result;
+  }
+
+  static MetadataTable describeConstraintColumns(List<TableDefinition> tables) {
+    MetadataTable result =
+        new MetadataTable(
+            """
+            CONSTRAINT_CATALOG CONSTRAINT_SCHEMA CONSTRAINT_NAME TABLE_CATALOG TABLE_SCHEMA TABLE_NAME
+            COLUMN_NAME #ORDINAL_POSITION #POSITION_IN_UNIQUE_CONSTRAINT REFERENCED_TABLE_SCHEMA
+            REFERENCED_TABLE_NAME REFERENCED_COLUMN_NAME
+            """);
+    for (TableDefinition table : tables) {
+      for (IndexDefinition index : getUniqueKeys(table)) {
+        for (int part = 0; part < index.columns().size(); part++) {
+          result.addRow(
+              CATALOG_NAME,
+              table.database(),
+              index.name(),
+              CATALOG_NAME,
+              table.database(),
+              table.name(),
+              table.columns().get(index.columns().get(part)).name(),
+              part + 1,
+              null,
+              null,
+              null,
+              null);
+        }
+      }
+    }
+    return result;
+  }
+
+  /** One row per table, which names its shard key. Shards cannot be addressed as partitions. */
+  static MetadataTable describePartitions(List<TableDefinition> tables) {
+    MetadataTable result =
+        new MetadataTable(
+            """
+            TABLE_CATALOG TABLE_SCHEMA TABLE_NAME PARTITION_NAME SUBPARTITION_NAME PARTITION_METHOD
+            PARTITION_EXPRESSION TABLESPACE_NAME
+            """);
+    for (TableDefinition table : tables) {
+      result.addRow(
+          CATALOG_NAME,
+          table.database(),
+          table.name(),
+          null,
+          null,
+          "KEY",
+          CreateStatements.quoteColumn(table, table.shardKeyColumn()),
+          null);
+    }
+    return result;
+  }
+
+  private static List<IndexDefinition> getUniqueKeys(TableDefinition table) {
+    return table.indexes().stream().filter(index -> index.unique() && index.readable()).toList();
+  }
+
+  private static @Nullable Integer getPrecision(SqlType type) {
+    return switch (type.kind()) {
+      case BIT, DECIMAL -> type.length();
+      case TINYINT -> 3;
+      case SMALLINT -> 5;
+      case MEDIUMINT -> 7;
+      case INT -> 10;
+      case BIGINT -> type.unsigned() ? 20 : 19;
+      case FLOAT -> 12;
+      case DOUBLE -> 22;
+      default -> null;
+    };
+  }
+
+  private static String getColumnKey(TableDefinition table, int column) {
+    if (table.getPrimaryKey().columns().contains(column)) {
+      return "PRI";
+    }
+    // A unique key includes the shard key, which is in the primary key, so none is marked UNI.
+    return table.indexes().stream()
+            .anyMatch(index -> index.readable() && index.columns().getFirst() == column)
+        ? "MUL"
+        : "";
+  }
+
+  private static String getExtra(ColumnDefinition column) {
+    List<String> attributes = new ArrayList<>();
+    if (column.autoIncrement()) {
+      attributes.add("auto_increment");
+    }
+    if (column.defaultKind() == DefaultKind.CURRENT_TIMESTAMP) {
+      attributes.add("DEFAULT_GENERATED");
+    }
+    if (column.onUpdateCurrentTimestamp()) {
+      attributes.add("on update " + CreateStatements.formatCurrentTimestamp(column.type()));
+    }
+    return String.join(" ", attributes);
+  }
+}
