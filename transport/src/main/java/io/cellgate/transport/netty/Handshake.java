@@ -16,7 +16,7 @@ import javax.crypto.spec.SecretKeySpec;
  * Mutual authentication by the cluster secret, which never crosses the network.
  *
  * <pre>
- * client: hello      version, cluster id, client id, server id, service, nonce
+ * client: hello      version, cluster id, client id and generation, server id, service, nonce
  * server: challenge  true, nonce, HMAC("server", hello, nonce);  or false, the reason for refusal
  * client: proof      HMAC("client", hello, nonce), followed at once by its queued messages
  * </pre>
@@ -54,6 +54,7 @@ final class Handshake {
             .writeInt(PROTOCOL_VERSION)
             .writeLong(membership.clusterId())
             .writeString(membership.localId())
+            .writeVarInt(membership.getGeneration(membership.localId()))
             .writeString(serverId)
             .writeEnum(service)
             .writeRaw(createNonce())
@@ -69,9 +70,15 @@ final class Handshake {
           "protocol version is " + version + ", expected " + PROTOCOL_VERSION);
     }
     if (hello.readLong() != membership.clusterId()) {
-      throw new RefusedException("the two ends have different cluster ids");
+      throw new RefusedException("the two ends have different cluster ids or shard placements");
     }
     String clientId = hello.readString();
+    int generation = hello.readVarInt();
+    int expectedGeneration = membership.getGeneration(clientId);
+    if (generation != expectedGeneration) {
+      throw new RefusedException(
+          "the client's generation is " + generation + ", expected " + expectedGeneration);
+    }
     if (!hello.readString().equals(membership.localId())) {
       throw new RefusedException("the address belongs to another process of this cluster");
     }

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a process needs to reach and authenticate the others. Shared by all of its loops.
  *
+ * @param clusterId a value that is equal on all processes that may connect to each other
  * @param localId this process's id, or {@link #OPERATOR_ID} for a command-line tool
  * @param peers returns the current address of a process id, or null if the cluster has none
  * @param secret the cluster secret, which every peer must prove that it holds
@@ -23,5 +24,10 @@ public record Membership(
 
   @Nullable Peer findPeer(String id) {
     return peers.apply(id);
+  }
+
+  int getGeneration(String id) {
+    Peer peer = findPeer(id);
+    return peer == null ? 0 : peer.generation();
   }
 }

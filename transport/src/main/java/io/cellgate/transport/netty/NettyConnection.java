@@ -193,7 +193,7 @@ abstract sealed class NettyConnection extends ChannelInboundHandlerAdapter
 
   @Override
   public final void onFrame(ByteReader payload) {
-    if (closed) {
+    if (closed || network.getLoop().hasFailed()) {
       return;
     }
     if (authenticated) {
@@ -264,7 +264,6 @@ abstract sealed class NettyConnection extends ChannelInboundHandlerAdapter
       decoder.decode(bytes, length);
     } catch (Throwable error) {
       network.getLoop().reportFatalError(error);
-      close();
     }
   }
 

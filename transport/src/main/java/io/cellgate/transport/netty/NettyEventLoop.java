@@ -2,6 +2,12 @@ package io.cellgate.transport.netty;
 
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.runtime.EventLoop;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -12,13 +18,15 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
-/** An {@link EventLoop} on a Netty thread. Work submitted after shutdown is dropped. */
+/** An {@link EventLoop} on a Netty thread. After a fatal error or shutdown it runs no more work. */
 public final class NettyEventLoop implements EventLoop {
   private final io.netty.channel.EventLoop executor;
   private final Executor blockingExecutor;
   private final Consumer<Throwable> onFatalError;
   private final RandomGenerator random =
       new SplittableRandom(UUID.randomUUID().getLeastSignificantBits());
+
+  private volatile boolean failed;
 
   NettyEventLoop(
       io.netty.channel.EventLoop executor,
@@ -76,7 +84,40 @@ public final class NettyEventLoop implements EventLoop {
     return executor.submit(task).syncUninterruptibly().getNow();
   }
 
+  /** Serves {@code address} on this loop and returns the bound port. Not callable from the loop. */
+  public int bindServer(InetSocketAddress address, Consumer<Channel> acceptor) throws IOException {
+    ChannelFuture result =
+        new ServerBootstrap()
+            .group(executor)
+            .channel(EventLoops.getServerChannelType())
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    acceptor.accept(channel);
+                  }
+                })
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!result.isSuccess()) {
+      throw new IOException(
+          "cannot listen on "
+              + address.getHostString()
+              + ":"
+              + address.getPort()
+              + ": "
+              + result.cause(),
+          result.cause());
+    }
+    return ((InetSocketAddress) result.channel().localAddress()).getPort();
+  }
+
+  boolean hasFailed() {
+    return failed;
+  }
+
   void reportFatalError(Throwable error) {
+    failed = true;
     onFatalError.accept(error);
   }
 
@@ -84,7 +125,9 @@ public final class NettyEventLoop implements EventLoop {
   private Runnable guardTask(Runnable task) {
     return () -> {
       try {
-        task.run();
+        if (!failed) {
+          task.run();
+        }
       } catch (Throwable error) {
         reportFatalError(error);
       }

@@ -5,11 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.cellgate.transport.Connection;
 import io.cellgate.transport.Network;
 import io.cellgate.transport.Service;
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -60,36 +56,20 @@ public final class NettyNetwork implements Network {
 
   /** Accepts connections at {@code address} and returns its port. Not callable from the loop. */
   public int bind(InetSocketAddress address) throws IOException {
-    ChannelFuture result =
-        new ServerBootstrap()
-            .group(loop.getExecutor())
-            .channel(EventLoops.getServerChannelType())
-            .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, WATER_MARK)
-            .childHandler(
-                new ChannelInitializer<>() {
-                  @Override
-                  protected void initChannel(Channel channel) {
-                    acceptChannel(channel);
-                  }
-                })
-            .bind(address)
-            .awaitUninterruptibly();
-    if (!result.isSuccess()) {
-      throw new IOException(
-          "cannot listen on "
-              + address.getHostString()
-              + ":"
-              + address.getPort()
-              + ": "
-              + result.cause(),
-          result.cause());
-    }
-    return ((InetSocketAddress) result.channel().localAddress()).getPort();
+    return loop.bindServer(address, this::acceptChannel);
   }
 
   /** Passes the peer id and reason of each abnormal close to {@code listener}, not to the log. */
   public void setFailureListener(BiConsumer<String, String> listener) {
     failureListener = listener;
+  }
+
+  /** Closes all connections with {@code peerId}, whose address has changed. */
+  public void closeConnections(String peerId) {
+    connections.stream()
+        .filter(connection -> connection.getPeerId().equals(peerId))
+        .toList()
+        .forEach(Connection::close);
   }
 
   @Override
@@ -151,6 +131,7 @@ public final class NettyNetwork implements Network {
       var _ = channel.close();
       return;
     }
+    channel.config().setWriteBufferWaterMark(WATER_MARK);
     PeerTls tls = membership.tls();
     if (tls != null) {
       channel.pipeline().addLast(tls.serverContext().newHandler(channel.alloc()));

@@ -12,6 +12,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -53,9 +54,9 @@ class NettyNetworkTest {
               connection.send(writer -> writer.writeString(text));
             }));
     int port = server.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
-    peers.put("server", new Peer("server", "a", "127.0.0.1", port));
-    peers.put("local", new Peer("local", "a", "127.0.0.1", 0));
-    peers.put("remote", new Peer("remote", "b", "127.0.0.1", 0));
+    peers.put("server", new Peer("server", "a", "127.0.0.1", port, 0));
+    peers.put("local", new Peer("local", "a", "127.0.0.1", 0, 1));
+    peers.put("remote", new Peer("remote", "b", "127.0.0.1", 0, 0));
   }
 
   @AfterEach
@@ -130,6 +131,15 @@ class NettyNetworkTest {
   }
 
   @Test
+  void refusesReplacedProcess() throws Exception {
+    Map<String, Peer> stalePeers = new HashMap<>(peers);
+    stalePeers.put("local", new Peer("local", "a", "127.0.0.1", 0, 0));
+    assertRefused(
+        new NettyNetwork(loop, new Membership(1, "local", stalePeers::get, SECRET, null, links)),
+        "generation is 0, expected 1");
+  }
+
+  @Test
   void malformedHandshakeClosesOnlyItsConnection() throws Exception {
     for (byte[] bytes : List.of("GET / HTTP/1.1\r\n".getBytes(UTF_8), new byte[] {0, 0, 0, 1, 7})) {
       try (Socket socket =
@@ -161,9 +171,14 @@ class NettyNetworkTest {
   }
 
   @Test
-  void exceptionInHandlerOrTaskIsFatal() throws Exception {
-    connect(createNetwork(1, "local", SECRET), "throw");
+  void exceptionInHandlerIsFatalAndNoMessageFollows() throws Exception {
+    connect(createNetwork(1, "local", SECRET), "throw", "next");
     assertThat(fatalErrors.take()).hasMessage("violated invariant");
+    assertThat(loop.callAndWait(() -> List.copyOf(serverEvents))).containsExactly("local:throw");
+  }
+
+  @Test
+  void exceptionInTimerIsFatal() throws Exception {
     loop.schedule(1, () -> List.of().iterator().remove());
     assertThat(fatalErrors.take()).isInstanceOf(UnsupportedOperationException.class);
   }
