@@ -98,6 +98,10 @@
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <version>3.5.1</version>
+        <configuration>
+          <!-- bin/cellgate compiles no tests, but dependencies on test jars must still resolve. -->
+          <skip>false</skip>
+        </configuration>
       </plugin>
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>

@@ -1,0 +1,41 @@
+package io.cellgate.cli;
+
+import io.cellgate.cli.config.ClusterConfig;
+import io.cellgate.cli.config.TopologyFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that name a cluster. */
+public final class ClusterLocator {
+  @Option(
+      names = "--data-dir",
+      paramLabel = "DIR",
+      description = "The directory of a local cluster.")
+  private @Nullable Path dataDirectory;
+
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      description = "The topology file of a deployed cluster.")
+  private @Nullable Path configFile;
+
+  public ClusterConfig loadConfig() {
+    if (dataDirectory == null && configFile != null) {
+      return TopologyFile.read(configFile);
+    }
+    if (dataDirectory == null || configFile != null) {
+      throw new CommandException(
+          "give either --data-dir DIR (a local cluster) or --config FILE (a deployed one)");
+    }
+    Path file = dataDirectory.resolve(ClusterConfig.LOCAL_FILE_NAME);
+    if (!Files.exists(file)) {
+      throw new CommandException(
+          dataDirectory
+              + " holds no cluster; create one with: cellgate cluster up --data-dir "
+              + dataDirectory);
+    }
+    return TopologyFile.read(file);
+  }
+}

@@ -1,0 +1,19 @@
+package io.cellgate.cli.admin;
+
+import io.cellgate.node.NodeStatus;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The protocol state of a node or a router.
+ *
+ * @param problem why the process cannot serve; empty if it can
+ */
+public record ServerStatus(String problem, @Nullable NodeStatus node, @Nullable Router router) {
+  /**
+   * A router's view of the shards.
+   *
+   * @param cutAgeNanos how far {@code siteCut} is behind the router's clock; -1 if there is none
+   * @param unavailableShardCount the shards with no primary or no readable copy known to the router
+   */
+  public record Router(long siteCut, long cutAgeNanos, int unavailableShardCount) {}
+}

@@ -1,0 +1,90 @@
+package io.cellgate.cli.command;
+
+import io.cellgate.cli.CommandException;
+import io.cellgate.cli.config.Durations;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.TypeConversionException;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/**
+ * The {@code cellgate} command. It exits with 0 on success, 1 on failure and 2 on a usage error.
+ */
+@Command(
+    name = "cellgate",
+    description = "A sharded MySQL-compatible database with consistent reads on replicas.",
+    mixinStandardHelpOptions = true,
+    versionProvider = CellgateCommand.VersionProvider.class,
+    scope = ScopeType.INHERIT,
+    sortOptions = false,
+    usageHelpWidth = 100,
+    subcommands = {
+      ClusterCommand.class,
+      FaultCommand.class,
+      TopologyCommand.class,
+      CertificatesCommand.class,
+      StartupCacheCommand.class,
+      CommandLine.HelpCommand.class,
+    })
+public final class CellgateCommand {
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine().execute(arguments));
+  }
+
+  public static CommandLine createCommandLine() {
+    return new CommandLine(new CellgateCommand())
+        .setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .registerConverter(Duration.class, CellgateCommand::convertDuration)
+        .setParameterExceptionHandler((error, _) -> printUsageError(error))
+        .setExecutionExceptionHandler(
+            (error, commandLine, _) -> printFailure(error, commandLine.getErr()));
+  }
+
+  private static Duration convertDuration(String text) {
+    try {
+      return Durations.parse(text);
+    } catch (IllegalArgumentException e) {
+      throw new TypeConversionException(e.getMessage());
+    }
+  }
+
+  private static int printUsageError(ParameterException error) {
+    CommandLine commandLine = error.getCommandLine();
+    PrintWriter output = commandLine.getErr();
+    output.println("cellgate: " + error.getMessage());
+    UnmatchedArgumentException.printSuggestions(error, output);
+    if (commandLine.getSubcommands().isEmpty()) {
+      output.println(
+          "Run '" + commandLine.getCommandSpec().qualifiedName() + " --help' for its options.");
+    } else {
+      commandLine.usage(output);
+    }
+    return CommandLine.ExitCode.USAGE;
+  }
+
+  private static int printFailure(Exception error, PrintWriter output) {
+    if (error instanceof CommandException || error.getClass() == IOException.class) {
+      output.println("cellgate: " + error.getMessage());
+    } else if (error instanceof IOException) {
+      output.println("cellgate: " + error);
+    } else {
+      error.printStackTrace(output);
+    }
+    return CommandLine.ExitCode.SOFTWARE;
+  }
+
+  static final class VersionProvider implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {
+        "cellgate " + CellgateCommand.class.getPackage().getImplementationVersion()
+      };
+    }
+  }
+}

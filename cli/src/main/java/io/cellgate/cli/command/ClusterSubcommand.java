@@ -1,0 +1,26 @@
+package io.cellgate.cli.command;
+
+import io.cellgate.cli.ClusterLocator;
+import io.cellgate.cli.config.ClusterConfig;
+import java.io.PrintWriter;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+/** A command on an existing cluster, which {@code --data-dir} or {@code --config} names. */
+abstract class ClusterSubcommand implements Runnable {
+  @Mixin private ClusterLocator locator;
+  @Spec private CommandSpec spec;
+
+  abstract void execute(ClusterConfig config, PrintWriter output);
+
+  @Override
+  public final void run() {
+    PrintWriter output = spec.commandLine().getOut();
+    try {
+      execute(locator.loadConfig(), output);
+    } finally {
+      output.flush();
+    }
+  }
+}

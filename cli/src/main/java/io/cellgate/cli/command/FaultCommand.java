@@ -1,0 +1,72 @@
+package io.cellgate.cli.command;
+
+import io.cellgate.cli.admin.ClusterAdmin;
+import io.cellgate.cli.config.ClusterConfig;
+import io.cellgate.cli.config.Durations;
+import java.io.PrintWriter;
+import java.time.Duration;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The commands that inject and remove faults. */
+@Command(
+    name = "fault",
+    description = "Injects faults into a cluster that allows them, as local ones do.",
+    subcommands = {FaultCommand.Partition.class, FaultCommand.Lag.class, FaultCommand.Heal.class})
+final class FaultCommand {
+  @Command(
+      name = "partition",
+      description =
+          "Silently stalls all traffic between a site and the others. Clients still reach its routers.")
+  static final class Partition extends ClusterSubcommand {
+    @Option(
+        names = "--site",
+        required = true,
+        paramLabel = "SITE",
+        description = "The site to cut off.")
+    private String site;
+
+    @Override
+    void execute(ClusterConfig config, PrintWriter output) {
+      try (ClusterAdmin admin = new ClusterAdmin(config)) {
+        admin.partitionSite(site);
+      }
+      output.println("Site " + site + " is partitioned.");
+    }
+  }
+
+  @Command(
+      name = "lag",
+      description =
+          "Delays a node's apply of committed entries, or a router's RESOLVE after PREPARE.")
+  static final class Lag extends ClusterSubcommand {
+    @Option(names = "--id", required = true, paramLabel = "ID", description = "The node or router.")
+    private String id;
+
+    @Option(
+        names = "--delay",
+        required = true,
+        paramLabel = "DURATION",
+        description = "The delay, such as 20s; 0 removes it.")
+    private Duration delay;
+
+    @Override
+    void execute(ClusterConfig config, PrintWriter output) {
+      try (ClusterAdmin admin = new ClusterAdmin(config)) {
+        admin.setLag(id, delay);
+      }
+      output.println(id + " lags by " + Durations.format(delay) + ".");
+    }
+  }
+
+  @Command(name = "heal", description = "Removes all partitions and lag.")
+  static final class Heal extends ClusterSubcommand {
+    @Override
+    void execute(ClusterConfig config, PrintWriter output) {
+      try (ClusterAdmin admin = new ClusterAdmin(config)) {
+        admin.healFaults();
+      }
+      output.println("All injected faults are removed.");
+    }
+  }
+}

@@ -1,0 +1,58 @@
+package io.cellgate.cli.command;
+
+import io.cellgate.cli.config.ClusterConfig;
+import io.cellgate.cli.local.ClusterCreation;
+import io.cellgate.cli.local.ProcessLauncher;
+import java.io.PrintWriter;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** The commands that start and stop the processes of this machine. */
+final class LifecycleCommands {
+  private LifecycleCommands() {}
+
+  @Command(name = "start", description = "Starts this machine's processes that are not running.")
+  static final class Start extends ClusterSubcommand {
+    @Mixin private ProcessSelector selector;
+
+    @Override
+    void execute(ClusterConfig config, PrintWriter output) {
+      List<String> ids = selector.selectLocalIds(config);
+      int startedCount = new ProcessLauncher(config).startProcesses(ids).size();
+      output.printf(
+          "Processes started: %d. Already running: %d.%n", startedCount, ids.size() - startedCount);
+    }
+  }
+
+  @Command(name = "down", description = "Stops this machine's processes and keeps their data.")
+  static final class Down extends ClusterSubcommand {
+    @Mixin private ProcessSelector selector;
+
+    @Override
+    void execute(ClusterConfig config, PrintWriter output) {
+      List<String> ids = selector.selectLocalIds(config);
+      ProcessLauncher launcher = new ProcessLauncher(config);
+      int runningCount = launcher.findPids(ids).size();
+      launcher.stopProcesses(ids);
+      launcher.releaseResources(ids);
+      output.printf(
+          "Processes stopped: %d. The data remains in %s.%n", runningCount, config.getDataRoot());
+    }
+  }
+
+  @Command(
+      name = "create",
+      description =
+          "Prepares this machine's nodes to form a new deployed cluster. Run it once on each host, before the first start.")
+  static final class Create extends ClusterSubcommand {
+    @Mixin private ProcessSelector selector;
+
+    @Override
+    void execute(ClusterConfig config, PrintWriter output) {
+      ClusterCreation.markNodes(config, selector.selectLocalIds(config));
+      output.println(
+          "The nodes are prepared. Each shard forms when all five of its copies have started.");
+    }
+  }
+}

@@ -1,0 +1,150 @@
+package io.cellgate.cli.command;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cellgate.cli.CommandException;
+import io.cellgate.cli.admin.AdminRequest;
+import io.cellgate.cli.admin.ClusterAdmin;
+import io.cellgate.cli.admin.ClusterStatus;
+import io.cellgate.cli.admin.Polling;
+import io.cellgate.cli.admin.ProcessStatus;
+import io.cellgate.cli.config.ClusterConfig;
+import io.cellgate.cli.config.Placement;
+import io.cellgate.node.NodeStatus;
+import java.io.PrintWriter;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The operator commands that cannot lose data. */
+final class MaintenanceCommands {
+  private MaintenanceCommands() {}
+
+  @Command(
+      name = "drain",
+      description =
+          "Moves primaries and reads off a node, host or site. Drained copies still replicate and vote.")
+  static final class Drain extends ClusterSubcommand {
+    @Mixin private ProcessSelector selector;
+
+    @Override
+    void execute(ClusterConfig config, PrintWriter output) {
+      if (selector.isEmpty()) {
+        throw new CommandException("choose what to drain with --id, --site or --host");
+      }
+      List<String> ids = selector.selectIds(config);
+      try (ClusterAdmin admin = new ClusterAdmin(config)) {
+        requireQuorumWithout(ids, admin.getStatus());
+        setDraining(admin, ids, true, output);
+        admin.waitUntilDrained(ids);
+      }
+      output.println(
+          "Drained. The processes can be stopped; 'cluster undrain' returns them to service.");
+    }
+
+    private static void requireQuorumWithout(List<String> ids, ClusterStatus status) {
+      for (int shard = 0; shard < status.countShards(); shard++) {
+        List<ClusterStatus.Node> copies = status.getCopies(shard);
+        long remainingCount =
+            copies.stream().filter(copy -> !ids.contains(copy.id()) && isInService(copy)).count();
+        if (copies.stream().anyMatch(copy -> ids.contains(copy.id()))
+            && remainingCount < Placement.QUORUM_SIZE) {
+          throw new CommandException(
+              "draining would leave shard "
+                  + shard
+                  + " with "
+                  + remainingCount
+                  + " copies in service, and a quorum takes "
+                  + Placement.QUORUM_SIZE);
+        }
+      }
+    }
+
+    private static boolean isInService(ClusterStatus.Node node) {
+      ProcessStatus process = node.process();
+      return process != null && !process.draining() && node.role() != ClusterStatus.Role.RECOVERING;
+    }
+  }
+
+  @Command(name = "undrain", description = "Returns drained processes to service (default: all).")
+  static final class Undrain extends ClusterSubcommand {
+    @Mixin private ProcessSelector selector;
+
+    @Override
+    void execute(ClusterConfig config, PrintWriter output) {
+      try (ClusterAdmin admin = new ClusterAdmin(config)) {
+        setDraining(admin, selector.selectIds(config), false, output);
+      }
+      output.println("Returned to service.");
+    }
+  }
+
+  @Command(name = "move-primary", description = "Makes a node the primary of its shard.")
+  static final class MovePrimary extends ClusterSubcommand {
+    @Option(names = "--id", required = true, paramLabel = "ID", description = "The new primary.")
+    private String id;
+
+    @Override
+    void execute(ClusterConfig config, PrintWriter output) {
+      try (ClusterAdmin admin = new ClusterAdmin(config)) {
+        admin.movePrimary(id);
+      }
+      output.println(id + " is the primary of shard " + config.getNode(id).shard() + ".");
+    }
+  }
+
+  @Command(
+      name = "in-doubt",
+      description = "Lists cross-shard transactions that are prepared and not yet resolved.")
+  static final class InDoubt extends ClusterSubcommand {
+    @Override
+    void execute(ClusterConfig config, PrintWriter output) {
+      ClusterStatus status;
+      try (ClusterAdmin admin = new ClusterAdmin(config)) {
+        status = admin.getStatus();
+      }
+      TextTable table = new TextTable("TRANSACTION", "SHARD", "AGE", "PARTICIPANTS", "REPORTED BY");
+      for (int shard = 0; shard < status.countShards(); shard++) {
+        ClusterStatus.Node newest =
+            status.getCopies(shard).stream()
+                .filter(copy -> copy.findState() != null)
+                .max(
+                    Comparator.comparingLong(
+                        copy -> requireNonNull(copy.findState()).appliedIndex()))
+                .orElse(null);
+        if (newest == null) {
+          table.addRow("unknown", shard, null, null, "no copy answered");
+          continue;
+        }
+        for (NodeStatus.InDoubt transaction : requireNonNull(newest.findState()).inDoubt()) {
+          table.addRow(
+              transaction.transactionId(),
+              shard,
+              TimeUnit.NANOSECONDS.toMillis(transaction.ageNanos()) + " ms",
+              transaction.participants(),
+              newest.id());
+        }
+      }
+      if (table.isEmpty()) {
+        output.println("No transaction is in doubt.");
+      } else {
+        table.print(output);
+      }
+    }
+  }
+
+  private static void setDraining(
+      ClusterAdmin admin, List<String> ids, boolean draining, PrintWriter output) {
+    List<String> errors =
+        ClusterAdmin.formatErrors(admin.sendRequest(ids, new AdminRequest.SetDraining(draining)));
+    if (errors.size() == ids.size()) {
+      throw new CommandException("no selected process answered:" + Polling.formatProblems(errors));
+    }
+    if (!errors.isEmpty()) {
+      output.println("These processes are unchanged:" + Polling.formatProblems(errors));
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package io.cellgate.cli.command;
+
+import io.cellgate.cli.CommandException;
+import io.cellgate.cli.config.ClusterConfig;
+import io.cellgate.cli.config.Hosts;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that choose some of a cluster's processes. */
+final class ProcessSelector {
+  @Option(names = "--id", paramLabel = "ID", split = ",", description = "Only these processes.")
+  private List<String> ids = new ArrayList<>();
+
+  @Option(names = "--site", paramLabel = "SITE", description = "Only this site's processes.")
+  private @Nullable String site;
+
+  @Option(names = "--host", paramLabel = "HOST", description = "Only this host's processes.")
+  private @Nullable String host;
+
+  boolean isEmpty() {
+    return ids.isEmpty() && site == null && host == null;
+  }
+
+  /** Returns the processes that match every given option. */
+  List<String> selectIds(ClusterConfig config) {
+    List<String> selected =
+        new ArrayList<>(site == null ? config.getProcessIds() : config.getProcessIds(site));
+    if (!ids.isEmpty()) {
+      selected.retainAll(ids.stream().map(id -> config.getProcess(id.strip()).id()).toList());
+    }
+    if (host != null) {
+      selected.removeIf(id -> !config.getProcess(id).host().equalsIgnoreCase(host));
+    }
+    if (selected.isEmpty()) {
+      throw new CommandException(
+          "no process in " + config.getFile() + " matches the given --id, --site and --host");
+    }
+    return selected;
+  }
+
+  /** Returns those of {@link #selectIds} whose host is this machine. */
+  List<String> selectLocalIds(ClusterConfig config) {
+    Map<String, Boolean> localHosts = new TreeMap<>();
+    List<String> selected =
+        selectIds(config).stream()
+            .filter(id -> localHosts.computeIfAbsent(config.getProcess(id).host(), Hosts::isLocal))
+            .toList();
+    if (selected.isEmpty()) {
+      throw new CommandException(
+          "no selected process is on this machine; run the command on "
+              + String.join(", ", localHosts.keySet()));
+    }
+    return selected;
+  }
+}

@@ -1,0 +1,220 @@
+package io.cellgate.cli.command;
+
+import io.cellgate.cli.CommandException;
+import io.cellgate.cli.config.ClusterConfig;
+import io.cellgate.cli.config.ClusterSettings;
+import io.cellgate.cli.config.Hosts;
+import io.cellgate.cli.config.Placement;
+import io.cellgate.cli.config.ProcessConfig;
+import io.cellgate.cli.config.Secrets;
+import io.cellgate.cli.config.TopologyFile;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The commands that generate and validate a topology file. */
+@Command(
+    name = "topology",
+    description = "Generates and validates the topology file of a deployed cluster.",
+    subcommands = {TopologyCommand.Generate.class, TopologyCommand.Check.class})
+final class TopologyCommand {
+  static void requireRange(String option, int value, int maximum) {
+    if (value < 1 || value > maximum) {
+      throw new CommandException(option + " is " + value + ", expected 1 to " + maximum);
+    }
+  }
+
+  @Command(
+      name = "generate",
+      description =
+          "Writes a new cluster's topology file and secrets, with a router on every host.")
+  static final class Generate implements Runnable, Placement.PortSource {
+    @Spec private CommandSpec spec;
+
+    @Option(
+        names = "--site",
+        required = true,
+        paramLabel = "SITE=HOST[,HOST...]",
+        description = "A site and its hosts. Give three sites.")
+    private List<String> sites;
+
+    @Option(
+        names = "--shards",
+        required = true,
+        paramLabel = "COUNT",
+        description = "The shard count, which cannot change later.")
+    private int shardCount;
+
+    @Option(
+        names = "--output",
+        required = true,
+        paramLabel = "FILE",
+        description = "The file to create.")
+    private Path file;
+
+    @Option(
+        names = "--data-dir",
+        paramLabel = "DIR",
+        description = "The data directory on every host (default: ${DEFAULT-VALUE}).")
+    private String dataDirectory = "/var/lib/cellgate";
+
+    @Option(
+        names = "--port",
+        paramLabel = "PORT",
+        description = "Every router's MySQL port (default: ${DEFAULT-VALUE}).")
+    private int mysqlPort = 15_306;
+
+    @Option(
+        names = "--first-port",
+        paramLabel = "PORT",
+        description =
+            "The first of each host's other ports, two per process (default: ${DEFAULT-VALUE}).")
+    private int firstPort = 16_000;
+
+    @Option(
+        names = "--no-tls",
+        description = "Send all data unencrypted. Only for trusted networks.")
+    private boolean noTls;
+
+    @Option(
+        names = "--allow-faults",
+        description = "Accept 'cellgate fault'. Only for test clusters.")
+    private boolean allowFaults;
+
+    private final Map<String, Integer> portCountsByHost = new HashMap<>();
+
+    @Override
+    public void run() {
+      requireRange("--shards", shardCount, TopologyFile.MAX_SHARD_COUNT);
+      requireRange("--port", mysqlPort, TopologyFile.MAX_PORT);
+      requireRange("--first-port", firstPort, TopologyFile.MAX_PORT);
+      ClusterSettings settings =
+          ClusterSettings.create(
+              dataDirectory,
+              !noTls,
+              allowFaults,
+              Duration.ZERO,
+              ClusterSettings.DEFAULT_NODE_CACHE_MEBIBYTES,
+              0);
+      ClusterConfig config =
+          new ClusterConfig(
+              file, settings, Placement.placeProcesses(parseSites(), shardCount, this));
+      for (Path path : List.of(config.getFile(), config.getSecrets().directory())) {
+        if (Files.exists(path)) {
+          throw new CommandException(
+              path + " already exists; a new file would describe a different cluster");
+        }
+      }
+      config
+          .getSecrets()
+          .createSecrets(
+              Objects.requireNonNullElseGet(
+                  System.getenv("CELLGATE_PASSWORD"), Secrets::generatePassword));
+      TopologyFile.write(config);
+      PrintWriter output = spec.commandLine().getOut();
+      printHosts(config, output);
+      output.printf("%nWrote %s and %s.%n", config.getFile(), config.getSecrets().directory());
+      if (!noTls) {
+        output.println("Next: cellgate certificates --config " + file);
+      }
+      output.flush();
+    }
+
+    @Override
+    public int nextPort(String host) {
+      return firstPort + portCountsByHost.merge(host, 1, Integer::sum) - 1;
+    }
+
+    @Override
+    public int getMysqlPort(int siteIndex) {
+      return mysqlPort;
+    }
+
+    private Map<String, List<String>> parseSites() {
+      Map<String, List<String>> hostsBySite = new TreeMap<>();
+      for (String text : sites) {
+        try {
+          String[] parts = text.split("=", 2);
+          if (parts.length < 2 || parts[1].isBlank()) {
+            throw new IllegalArgumentException("expected SITE=HOST[,HOST...]");
+          }
+          List<String> hosts =
+              hostsBySite.computeIfAbsent(
+                  TopologyFile.parseName(parts[0].strip()), _ -> new ArrayList<>());
+          Arrays.stream(parts[1].strip().split("[,\\s]+")).map(Hosts::parse).forEach(hosts::add);
+          if (hosts.isEmpty() || Set.copyOf(hosts).size() != hosts.size()) {
+            throw new IllegalArgumentException("expected at least one host, and each only once");
+          }
+        } catch (IllegalArgumentException e) {
+          throw new CommandException("--site '" + text + "' is invalid: " + e.getMessage(), e);
+        }
+      }
+      return hostsBySite;
+    }
+  }
+
+  @Command(name = "check", description = "Validates a topology file and summarizes it by host.")
+  static final class Check extends ClusterSubcommand {
+    @Override
+    void execute(ClusterConfig config, PrintWriter output) {
+      printHosts(config, output);
+      output.printf(
+          "%nCluster %s is valid: %d shards, TLS %s.%n",
+          config.getSettings().formatClusterId(),
+          config.getTopology().getShardCount(),
+          config.getSettings().tls() ? "on" : "off");
+    }
+  }
+
+  private static void printHosts(ClusterConfig config, PrintWriter output) {
+    TextTable table = new TextTable("SITE", "HOST", "ROUTERS", "NODES", "PORTS");
+    config.getProcesses().stream()
+        .collect(
+            Collectors.groupingBy(
+                process -> process.site() + " " + process.host(),
+                TreeMap::new,
+                Collectors.toList()))
+        .values()
+        .forEach(processes -> {
+          long routerCount = processes.stream().filter(ProcessConfig::isRouter).count();
+          List<Integer> ports =
+              processes.stream().flatMap(process -> process.getPorts().stream()).sorted().toList();
+          table.addRow(
+              processes.getFirst().site(),
+              processes.getFirst().host(),
+              routerCount,
+              processes.size() - routerCount,
+              formatRanges(ports));
+        });
+    table.print(output);
+  }
+
+  private static String formatRanges(List<Integer> sortedPorts) {
+    List<String> ranges = new ArrayList<>();
+    int startIndex = 0;
+    for (int index = 0; index < sortedPorts.size(); index++) {
+      if (index + 1 == sortedPorts.size()
+          || sortedPorts.get(index + 1) != sortedPorts.get(index) + 1) {
+        ranges.add(
+            sortedPorts.get(startIndex)
+                + (index == startIndex ? "" : "-" + sortedPorts.get(index)));
+        startIndex = index + 1;
+      }
+    }
+    return String.join(", ", ranges);
+  }
+}

@@ -1,0 +1,98 @@
+package io.cellgate.cli.command;
+
+import io.cellgate.cli.config.ClusterConfig;
+import io.cellgate.cli.config.Durations;
+import io.cellgate.cli.config.Hosts;
+import io.cellgate.cli.config.ProcessConfig;
+import io.cellgate.cli.config.TopologyFile;
+import io.cellgate.cli.local.LocalCluster;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "up",
+    description =
+        "Starts or restarts a three-site cluster on this machine, and waits until every shard serves.")
+final class UpCommand implements Runnable {
+  @Spec private CommandSpec spec;
+
+  @Option(
+      names = "--data-dir",
+      required = true,
+      paramLabel = "DIR",
+      description = "Where the cluster keeps its data.")
+  private Path dataDirectory;
+
+  @Option(
+      names = "--shards",
+      paramLabel = "COUNT",
+      description = "The shard count, fixed at creation (default: 4).")
+  private @Nullable Integer shardCount;
+
+  @Option(
+      names = "--port",
+      paramLabel = "PORT",
+      description = "Site a's MySQL port; b and c use the next two (default: 15306).")
+  private @Nullable Integer port;
+
+  @Option(
+      names = "--link-rtt",
+      paramLabel = "DURATION",
+      description = "The injected round trip between sites (default: 40ms).")
+  private @Nullable Duration linkRoundTrip;
+
+  @Option(
+      names = "--password",
+      paramLabel = "PASSWORD",
+      description = "The root password (default: $CELLGATE_PASSWORD, or a generated one).")
+  private @Nullable String password;
+
+  @Override
+  public void run() {
+    if (shardCount != null) {
+      TopologyCommand.requireRange("--shards", shardCount, TopologyFile.MAX_SHARD_COUNT);
+    }
+    if (port != null) {
+      TopologyCommand.requireRange("--port", port, TopologyFile.MAX_PORT - 2);
+    }
+    String givenPassword = password == null ? System.getenv("CELLGATE_PASSWORD") : password;
+    ClusterConfig config =
+        LocalCluster.up(
+            dataDirectory,
+            new LocalCluster.Options(shardCount, port, linkRoundTrip, givenPassword));
+    PrintWriter output = spec.commandLine().getOut();
+    output.printf(
+        "The cluster is serving: %d shards, %d processes, %s between sites.%n%n",
+        config.getTopology().getShardCount(),
+        config.getProcesses().size(),
+        Durations.format(config.getSettings().linkRoundTrip()));
+    TextTable table = new TextTable("SITE", "MYSQL", "STATUS PAGE");
+    config
+        .getRouters()
+        .forEach(router ->
+            table.addRow(
+                router.site(),
+                Hosts.formatAddress(router.host(), router.mysqlPort()),
+                config.getHttpUrl(router)));
+    table.print(output);
+    ProcessConfig router = config.getRouters().getFirst();
+    String passwordFile = quoteForShell(config.getSecrets().getRootPasswordFile());
+    output.printf("%nThe user is root. Its password is in %s.%n", passwordFile);
+    output.printf(
+        "Connect: mysql -h %s -P %d -u root --password=\"$(cat %s)\" app%n",
+        router.host(), router.mysqlPort(), passwordFile);
+    output.printf("Stop:    cellgate cluster down --data-dir %s%n", quoteForShell(dataDirectory));
+    output.flush();
+  }
+
+  private static String quoteForShell(Path path) {
+    String text = path.toString();
+    return text.matches("[\\w./-]+") ? text : "'" + text.replace("'", "'\\''") + "'";
+  }
+}

@@ -1,0 +1,45 @@
+package io.cellgate.cli.config;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * The injected faults of a cluster. They are sent to running processes, and kept in a file beside
+ * the topology for processes that are paused or start later.
+ *
+ * @param lagNanosById a node's apply delay, or a router's delay between PREPARE and RESOLVE
+ */
+public record Faults(Set<String> partitionedSites, Map<String, Long> lagNanosById) {
+  public static final Faults NONE = new Faults(Set.of(), Map.of());
+
+  public static Path getFile(ClusterConfig config) {
+    return config
+        .getFile()
+        .resolveSibling("faults-" + config.getSettings().formatClusterId() + ".json");
+  }
+
+  public static Faults read(ClusterConfig config) {
+    return Objects.requireNonNullElse(Json.readFile(getFile(config), Faults.class), NONE);
+  }
+
+  public void write(ClusterConfig config) {
+    DurableFiles.writeFile(getFile(config), Json.formatIndented(this));
+  }
+
+  public Faults withPartition(String site) {
+    Set<String> sites = new TreeSet<>(partitionedSites);
+    sites.add(site);
+    return new Faults(sites, lagNanosById);
+  }
+
+  public Faults withLag(String id, Duration delay) {
+    Map<String, Long> lags = new TreeMap<>(lagNanosById);
+    lags.put(id, delay.toNanos());
+    return new Faults(partitionedSites, lags);
+  }
+}

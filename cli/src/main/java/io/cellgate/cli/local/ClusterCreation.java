@@ -1,0 +1,34 @@
+package io.cellgate.cli.local;
+
+import io.cellgate.cli.CommandException;
+import io.cellgate.cli.config.ClusterConfig;
+import io.cellgate.cli.config.DataDirectory;
+import io.cellgate.cli.config.DurableFiles;
+import java.nio.file.Files;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * The explicit, one-time creation of a cluster's nodes. Without it, five empty disks wait forever
+ * instead of starting an empty shard, so that losing data never looks like a new cluster.
+ */
+public final class ClusterCreation {
+
+  private ClusterCreation() {}
+
+  /** Lets the nodes among {@code ids} form new shards at their next start. */
+  public static void markNodes(ClusterConfig config, Collection<String> ids) {
+    List<DataDirectory> directories =
+        ids.stream()
+            .filter(id -> !config.getProcess(id).isRouter())
+            .map(id -> new DataDirectory(config, id))
+            .toList();
+    for (DataDirectory directory : directories) {
+      if (Files.exists(directory.getPath()) && !Files.exists(directory.getCreationMarker())) {
+        throw new CommandException(
+            directory.getPath() + " already exists; a cluster is created only once");
+      }
+    }
+    directories.forEach(directory -> DurableFiles.writeFile(directory.getCreationMarker(), ""));
+  }
+}

@@ -1,0 +1,99 @@
+package io.cellgate.cli.local;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.cellgate.cli.CommandException;
+import io.cellgate.cli.config.ClusterConfig;
+import io.cellgate.cli.config.DataDirectory;
+import io.cellgate.cli.config.DurableFiles;
+import io.cellgate.cli.config.ProcessOwner;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Claims a directory for a new local cluster, and undoes the creation on failure or on a signal.
+ */
+final class CreationRollback implements AutoCloseable {
+  private final ClusterConfig config;
+  private final Path claimFile;
+  private final List<Path> createdPaths = new ArrayList<>();
+  private final Thread creator = Thread.currentThread();
+  private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
+  private final Thread shutdownHook = new Thread(this::interruptCreator);
+  private boolean cancelled;
+
+  /** Refuses a directory in which a rollback would delete something that was there before. */
+  CreationRollback(ClusterConfig config, boolean directoryExisted) {
+    this.config = config;
+    this.claimFile = config.getDataRoot().resolve("creating");
+    createdPaths.addAll(
+        List.of(
+            config.getSecrets().directory(),
+            ProcessOwner.getFile(config),
+            claimFile,
+            config.getFile()));
+    for (String id : config.getProcessIds()) {
+      DataDirectory directory = new DataDirectory(config, id);
+      createdPaths.addAll(
+          List.of(
+              directory.getPath(),
+              directory.getCreationMarker(),
+              requireNonNull(directory.getLogFile().getParent())));
+    }
+    for (Path path : createdPaths) {
+      if (Files.exists(path, LinkOption.NOFOLLOW_LINKS)) {
+        throw new CommandException(
+            "cannot create a cluster: " + path + " already exists; use an empty directory");
+      }
+    }
+    DurableFiles.createDirectories(config.getDataRoot());
+    try {
+      // Atomic, so that only one of two concurrent commands creates the cluster.
+      Files.createFile(claimFile);
+    } catch (IOException e) {
+      throw new CommandException(
+          "cannot create a cluster in " + config.getDataRoot() + ": " + e, e);
+    }
+    if (!directoryExisted) {
+      createdPaths.add(config.getDataRoot());
+    }
+    Runtime.getRuntime().addShutdownHook(shutdownHook);
+  }
+
+  void cancel() {
+    cancelled = true;
+    DurableFiles.deleteTree(claimFile);
+  }
+
+  @Override
+  public void close() {
+    boolean interrupted = Thread.interrupted();
+    try {
+      if (!cancelled) {
+        ProcessLauncher launcher = new ProcessLauncher(config);
+        launcher.killProcesses(config.getProcessIds());
+        launcher.releaseResources(config.getProcessIds());
+        createdPaths.forEach(DurableFiles::deleteTree);
+      }
+    } finally {
+      closed.complete(true);
+      if (interrupted) {
+        creator.interrupt();
+      }
+    }
+  }
+
+  /** The creating thread rolls back, since only it can know that no more processes will start. */
+  private void interruptCreator() {
+    if (!closed.isDone()) {
+      creator.interrupt();
+      closed.completeOnTimeout(false, 30, SECONDS).join();
+    }
+  }
+}

@@ -1,0 +1,218 @@
+package io.cellgate.cli.local;
+
+import io.cellgate.cli.CommandException;
+import io.cellgate.cli.admin.ClusterAdmin;
+import io.cellgate.cli.config.ClusterConfig;
+import io.cellgate.cli.config.ClusterSettings;
+import io.cellgate.cli.config.DurableFiles;
+import io.cellgate.cli.config.Faults;
+import io.cellgate.cli.config.Placement;
+import io.cellgate.cli.config.ProcessConfig;
+import io.cellgate.cli.config.ProcessOwner;
+import io.cellgate.cli.config.Secrets;
+import io.cellgate.cli.config.TopologyFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Creates or restarts a three-site cluster on loopback. */
+public final class LocalCluster {
+  static final String HOST = "127.0.0.1";
+
+  private static final int DEFAULT_SHARD_COUNT = 4;
+  private static final int DEFAULT_PORT = 15_306;
+  private static final Duration DEFAULT_LINK_ROUND_TRIP = Duration.ofMillis(40);
+  private static final Duration SERVING_TIMEOUT = Duration.ofMinutes(3);
+  private static final Map<String, List<String>> HOSTS_BY_SITE =
+      Map.of("a", List.of(HOST), "b", List.of(HOST), "c", List.of(HOST));
+
+  /** Less than any process needs, so that only a hopeless shard count is refused. */
+  private static final long MIN_PROCESS_BYTES = 50L << 20;
+
+  /** Each null option keeps an existing cluster's value, or takes the default in a new one. */
+  public record Options(
+      @Nullable Integer shardCount,
+      @Nullable Integer port,
+      @Nullable Duration linkRoundTrip,
+      @Nullable String password) {
+    public static final Options DEFAULT = new Options(null, null, null, null);
+
+    private static final int FREE_PORT = 0;
+
+    public Options withShardCount(int newShardCount) {
+      return new Options(newShardCount, port, linkRoundTrip, password);
+    }
+
+    public Options withPort(int newPort) {
+      return new Options(shardCount, newPort, linkRoundTrip, password);
+    }
+
+    /** Uses ports that this JVM reserves. The cluster's processes stop when this JVM exits. */
+    public Options withFreePort() {
+      return withPort(FREE_PORT);
+    }
+
+    public Options withLinkRoundTrip(Duration newRoundTrip) {
+      return new Options(shardCount, port, newRoundTrip, password);
+    }
+
+    public Options withPassword(String newPassword) {
+      return new Options(shardCount, port, linkRoundTrip, newPassword);
+    }
+
+    private boolean usesFreePort() {
+      return port != null && port == FREE_PORT;
+    }
+  }
+
+  private LocalCluster() {}
+
+  /**
+   * Starts every process that is not running, and returns once every shard serves. A failed or
+   * interrupted creation leaves no process or file behind.
+   */
+  public static ClusterConfig up(Path dataDirectory, Options options) {
+    boolean directoryExisted = Files.exists(dataDirectory);
+    Path file = dataDirectory.resolve(ClusterConfig.LOCAL_FILE_NAME);
+    if (Files.exists(file)) {
+      return restartCluster(reconfigureCluster(TopologyFile.read(file), options));
+    }
+    ClusterConfig config = planCluster(dataDirectory, options);
+    CreationRollback rollback = new CreationRollback(config, directoryExisted);
+    try (rollback) {
+      config
+          .getSecrets()
+          .createSecrets(
+              Objects.requireNonNullElseGet(options.password(), Secrets::generatePassword));
+      if (options.usesFreePort()) {
+        ProcessOwner.writeCurrentProcess(config);
+      }
+      ClusterCreation.markNodes(config, config.getProcessIds());
+      TopologyFile.write(config);
+      new ProcessLauncher(config).startProcesses(config.getProcessIds());
+      waitUntilServing(config);
+      rollback.cancel();
+    }
+    return config;
+  }
+
+  private static ClusterConfig restartCluster(ClusterConfig config) {
+    new ProcessLauncher(config).startProcesses(config.getProcessIds());
+    try {
+      waitUntilServing(config);
+    } catch (CommandException e) {
+      throw new CommandException(
+          e.getMessage()
+              + "\nThe processes are still running: inspect them with 'cluster status', or stop them with 'cluster down'.",
+          e);
+    }
+    return config;
+  }
+
+  private static void waitUntilServing(ClusterConfig config) {
+    try (ClusterAdmin admin = new ClusterAdmin(config)) {
+      admin.waitUntilServing(SERVING_TIMEOUT);
+    }
+  }
+
+  /** Returns the topology of a new local cluster, without writing anything. */
+  public static ClusterConfig planCluster(Path dataDirectory, Options options) {
+    int shardCount = Objects.requireNonNullElse(options.shardCount(), DEFAULT_SHARD_COUNT);
+    long memoryBytes =
+        java.lang.management.ManagementFactory.getPlatformMXBean(
+                com.sun.management.OperatingSystemMXBean.class)
+            .getTotalMemorySize();
+    long nodeCount = (long) shardCount * Placement.COPY_COUNT;
+    if (nodeCount * MIN_PROCESS_BYTES > memoryBytes) {
+      throw new CommandException(
+          shardCount
+              + " shards take "
+              + nodeCount
+              + " processes and at least "
+              + ((nodeCount * MIN_PROCESS_BYTES) >> 20)
+              + " MiB, but this machine has "
+              + (memoryBytes >> 20)
+              + " MiB");
+    }
+    ClusterSettings settings =
+        ClusterSettings.create(
+            ".",
+            false,
+            true,
+            Objects.requireNonNullElse(options.linkRoundTrip(), DEFAULT_LINK_ROUND_TRIP),
+            Math.clamp(
+                (memoryBytes >> 20) / 8 / nodeCount,
+                4,
+                ClusterSettings.DEFAULT_NODE_CACHE_MEBIBYTES),
+            Math.clamp(Runtime.getRuntime().availableProcessors() / 12, 1, 8));
+    return new ClusterConfig(
+        dataDirectory.resolve(ClusterConfig.LOCAL_FILE_NAME),
+        settings,
+        placeProcesses(shardCount, options, DEFAULT_PORT));
+  }
+
+  /** Applies the options that differ, and moves internal ports that something else has taken. */
+  private static ClusterConfig reconfigureCluster(ClusterConfig config, Options options) {
+    int shardCount = config.getTopology().getShardCount();
+    if (options.shardCount() != null && options.shardCount() != shardCount) {
+      throw new CommandException(
+          "the cluster in "
+              + config.getDataRoot()
+              + " has "
+              + shardCount
+              + " shards, which cannot change to "
+              + options.shardCount());
+    }
+    int port = config.getRouters().getFirst().mysqlPort();
+    Duration roundTrip =
+        Objects.requireNonNullElse(options.linkRoundTrip(), config.getSettings().linkRoundTrip());
+    boolean portChanged = options.port() != null && options.port() != port;
+    boolean roundTripChanged = !roundTrip.equals(config.getSettings().linkRoundTrip());
+    String password = options.password();
+    if (!new ProcessLauncher(config).findPids(config.getProcessIds()).isEmpty()) {
+      if (portChanged
+          || roundTripChanged
+          || (password != null && !password.equals(config.getRootPassword()))) {
+        throw new CommandException(
+            "the cluster is running with another port, round trip or password; run 'cluster down' first");
+      }
+      return config;
+    }
+    List<ProcessConfig> processes = config.getProcesses();
+    boolean portsChanged =
+        portChanged
+            || !processes.stream()
+                .flatMap(process -> process.getPorts().stream())
+                .allMatch(PortAllocator::isFree);
+    if (portsChanged) {
+      processes =
+          placeProcesses(shardCount, options, port).stream()
+              .map(process -> process.withGeneration(config.getProcess(process.id()).generation()))
+              .toList();
+    }
+    ClusterConfig newConfig =
+        new ClusterConfig(
+            config.getFile(), config.getSettings().withLinkRoundTrip(roundTrip), processes);
+    if (portsChanged || roundTripChanged) {
+      TopologyFile.write(newConfig);
+    }
+    if (password != null) {
+      config.getSecrets().writeRootPassword(password);
+    }
+    DurableFiles.deleteTree(Faults.getFile(config));
+    return newConfig;
+  }
+
+  private static List<ProcessConfig> placeProcesses(
+      int shardCount, Options options, int defaultPort) {
+    PortAllocator ports =
+        options.usesFreePort()
+            ? PortAllocator.reserveBlocks()
+            : PortAllocator.startAt(Objects.requireNonNullElse(options.port(), defaultPort));
+    return Placement.placeProcesses(HOSTS_BY_SITE, shardCount, ports);
+  }
+}

@@ -1,0 +1,219 @@
+package io.cellgate.cli.local;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.cellgate.cli.CommandException;
+import io.cellgate.cli.admin.Polling;
+import io.cellgate.cli.config.ClusterConfig;
+import io.cellgate.cli.config.DataDirectory;
+import io.cellgate.cli.config.DurableFiles;
+import io.cellgate.cli.config.Faults;
+import io.cellgate.cli.config.ProcessConfig;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** Starts, stops and signals a cluster's processes on this machine. Calls block. */
+public final class ProcessLauncher {
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(15);
+  private static final int LOG_TAIL_BYTES = 2000;
+
+  private final ClusterConfig config;
+
+  public ProcessLauncher(ClusterConfig config) {
+    this.config = config;
+  }
+
+  /** Returns the pids of those of {@code ids} that are running. */
+  public Map<String, Long> findPids(Collection<String> ids) {
+    Map<String, Long> pids = new LinkedHashMap<>();
+    for (String id : ids) {
+      Long pid = new DataDirectory(config, id).findPid();
+      if (pid != null) {
+        pids.put(id, pid);
+      }
+    }
+    return pids;
+  }
+
+  /**
+   * Starts those of {@code ids} that are not running, waits until they listen, and returns their
+   * ids. If one fails, it stops all that it started.
+   */
+  public List<String> startProcesses(Collection<String> ids) {
+    Map<String, Long> runningPids = findPids(ids);
+    List<String> stoppedIds = ids.stream().filter(id -> !runningPids.containsKey(id)).toList();
+    // More JVMs starting at once would starve the running ones of CPU, and cause elections.
+    int maxStartingCount = 2 * Runtime.getRuntime().availableProcessors();
+    List<Process> started = new ArrayList<>();
+    Map<String, Process> starting = new LinkedHashMap<>();
+    try {
+      for (String id : stoppedIds) {
+        waitUntilListening(starting, maxStartingCount - 1);
+        Process process = spawnProcess(config.getProcess(id));
+        started.add(process);
+        starting.put(id, process);
+      }
+      waitUntilListening(starting, 0);
+    } catch (RuntimeException e) {
+      started.forEach(Process::destroyForcibly);
+      started.forEach(process -> process.onExit().join());
+      throw e;
+    }
+    return stoppedIds;
+  }
+
+  /** Sends SIGTERM, then SIGKILL to any process that has not stopped in time. */
+  public void stopProcesses(Collection<String> ids) {
+    findHandles(ids).forEach(ProcessHandle::destroy);
+    resumeProcesses(ids);
+    try {
+      waitUntilStopped(ids);
+    } catch (CommandException _) {
+      killProcesses(ids);
+    }
+  }
+
+  /** Sends SIGKILL to all of {@code ids} at once. */
+  public void killProcesses(Collection<String> ids) {
+    findHandles(ids).forEach(ProcessHandle::destroyForcibly);
+    waitUntilStopped(ids);
+  }
+
+  public void pauseProcesses(Collection<String> ids) {
+    sendSignal("STOP", ids);
+  }
+
+  public void resumeProcesses(Collection<String> ids) {
+    sendSignal("CONT", ids);
+  }
+
+  /** Stops all processes, ends injected faults and releases shared memory. The data stays. */
+  public void stopCluster() {
+    stopProcesses(config.getProcessIds());
+    releaseResources(config.getProcessIds());
+  }
+
+  /** Deletes the vote mirrors of the stopped {@code ids}, and the faults if nothing runs here. */
+  public void releaseResources(Collection<String> ids) {
+    ids.forEach(id -> new DataDirectory(config, id).deleteMirror());
+    if (findPids(config.getProcessIds()).isEmpty()) {
+      DurableFiles.deleteTree(Faults.getFile(config));
+    }
+  }
+
+  private Process spawnProcess(ProcessConfig process) {
+    String home =
+        requireNonNull(
+            System.getProperty("cellgate.home"),
+            "system property cellgate.home, which bin/cellgate sets");
+    Path logFile = new DataDirectory(config, process.id()).getLogFile();
+    DurableFiles.createDirectories(requireNonNull(logFile.getParent()));
+    // nohup lets the process outlive the terminal.
+    ProcessBuilder builder =
+        new ProcessBuilder(
+                "nohup",
+                "bash",
+                Path.of(home, "bin", "cellgate").toString(),
+                process.getKind(),
+                "--config",
+                config.getFile().toString(),
+                "--id",
+                process.id())
+            .directory(config.getDataRoot().toFile())
+            .redirectInput(Redirect.from(Path.of("/dev/null").toFile()))
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.appendTo(logFile.toFile()));
+    builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    builder.environment().remove("CELLGATE_PASSWORD");
+    try {
+      return builder.start();
+    } catch (IOException e) {
+      throw new CommandException("cannot start " + process.id() + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Removes listening processes from {@code starting} until at most {@code maxCount} remain. */
+  private void waitUntilListening(Map<String, Process> starting, int maxCount) {
+    if (starting.size() <= maxCount) {
+      return;
+    }
+    Polling.waitUntilResolved(
+        "processes did not start",
+        START_TIMEOUT,
+        () -> {
+          starting
+              .entrySet()
+              .removeIf(entry ->
+                  isListening(new DataDirectory(config, entry.getKey()), entry.getValue()));
+          return starting.size() <= maxCount
+              ? List.of()
+              : starting.keySet().stream()
+                  .map(id -> id + ": see " + new DataDirectory(config, id).getLogFile())
+                  .toList();
+        });
+  }
+
+  private static boolean isListening(DataDirectory directory, Process process) {
+    if (directory.isListening()) {
+      return true;
+    }
+    if (!process.isAlive() && directory.findPid() == null) {
+      throw new CommandException(
+          directory.getPath().getFileName()
+              + " exited with status "
+              + process.exitValue()
+              + ". Its log ends with:\n"
+              + readLogTail(directory.getLogFile()));
+    }
+    return false;
+  }
+
+  private static String readLogTail(Path logFile) {
+    try (RandomAccessFile file = new RandomAccessFile(logFile.toFile(), "r")) {
+      byte[] tail = new byte[(int) Math.min(file.length(), LOG_TAIL_BYTES)];
+      file.seek(file.length() - tail.length);
+      file.readFully(tail);
+      return new String(tail, UTF_8).strip();
+    } catch (IOException e) {
+      return e.toString();
+    }
+  }
+
+  private void waitUntilStopped(Collection<String> ids) {
+    Polling.waitUntilResolved(
+        "processes did not stop", STOP_TIMEOUT, () -> List.copyOf(findPids(ids).keySet()));
+  }
+
+  private List<ProcessHandle> findHandles(Collection<String> ids) {
+    return findPids(ids).values().stream().flatMap(pid -> ProcessHandle.of(pid).stream()).toList();
+  }
+
+  /** Java has no API for these signals. The shell's builtin exists where /bin/kill may not. */
+  private void sendSignal(String signal, Collection<String> ids) {
+    String pids =
+        findPids(ids).values().stream().map(String::valueOf).collect(Collectors.joining(" "));
+    if (pids.isEmpty()) {
+      return;
+    }
+    try {
+      new ProcessBuilder("sh", "-c", "kill -s " + signal + " " + pids)
+          .redirectError(Redirect.DISCARD)
+          .start()
+          .onExit()
+          .join();
+    } catch (IOException e) {
+      throw new CommandException("cannot send SIG" + signal + ": " + e.getMessage(), e);
+    }
+  }
+}

@@ -1,0 +1,57 @@
+package io.cellgate.cli.process;
+
+import io.cellgate.cli.config.ClusterConfig;
+import io.cellgate.cli.config.DataDirectory;
+import io.cellgate.cli.config.DurableFiles;
+import io.cellgate.cli.config.Json;
+import io.cellgate.transport.netty.Peer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The current address of every process: the topology file's, unless the operator has announced a
+ * later generation. Announcements are stored, so a restart with an old file does not undo them.
+ */
+final class AddressBook {
+  private static final int FORMAT_VERSION = 1;
+
+  private record Replacements(int version, List<Peer> peers) {}
+
+  private final Map<String, Peer> peers = new ConcurrentHashMap<>();
+  private final Path file;
+
+  AddressBook(ClusterConfig config, DataDirectory directory) {
+    file = directory.getPath().resolve("addresses.json");
+    config.getProcesses().forEach(process -> peers.put(process.id(), process.toPeer()));
+    Replacements stored = Json.readFile(file, Replacements.class);
+    if (stored != null) {
+      stored.peers().forEach(this::mergePeer);
+    }
+  }
+
+  @Nullable Peer findPeer(String id) {
+    return peers.get(id);
+  }
+
+  /** Durably records {@code peer} if it is a later generation, and returns whether it was. */
+  boolean replacePeer(Peer peer) {
+    if (!mergePeer(peer)) {
+      return false;
+    }
+    List<Peer> replaced = peers.values().stream().filter(known -> known.generation() > 0).toList();
+    DurableFiles.writeFile(file, Json.formatIndented(new Replacements(FORMAT_VERSION, replaced)));
+    return true;
+  }
+
+  private boolean mergePeer(Peer peer) {
+    Peer known = peers.get(peer.id());
+    if (known == null || known.generation() >= peer.generation()) {
+      return false;
+    }
+    peers.put(peer.id(), peer);
+    return true;
+  }
+}

@@ -1,0 +1,70 @@
+package io.cellgate.cli.process;
+
+import io.cellgate.cli.CommandException;
+import io.cellgate.cli.config.ClusterConfig;
+import io.cellgate.cli.config.DataDirectory;
+import io.cellgate.cli.config.ProcessConfig;
+import io.cellgate.core.position.PositionClock;
+import io.cellgate.core.runtime.Counters;
+import io.cellgate.transport.netty.Membership;
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What a node or router has before it starts its event loops. */
+record ProcessContext(
+    ClusterConfig config,
+    ProcessConfig process,
+    DataDirectory directory,
+    AddressBook addresses,
+    Membership membership,
+    Counters counters) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ProcessContext.class);
+
+  /** Locks the data directory of {@code id} and loads its credentials. */
+  static ProcessContext open(ClusterConfig config, String id, String expectedKind)
+      throws IOException {
+    ProcessConfig process = config.getProcess(id);
+    if (!process.getKind().equals(expectedKind)) {
+      throw new CommandException(
+          "'"
+              + id
+              + "' is a "
+              + process.getKind()
+              + "; run it with 'cellgate "
+              + process.getKind()
+              + "'");
+    }
+    Thread.setDefaultUncaughtExceptionHandler((_, error) -> haltProcess(error));
+    DataDirectory directory = new DataDirectory(config, id);
+    directory.acquire();
+    AddressBook addresses = new AddressBook(config, directory);
+    return new ProcessContext(
+        config,
+        process,
+        directory,
+        addresses,
+        config.createMembership(id, addresses::findPeer),
+        new Counters());
+  }
+
+  /** Stops at once: after a violated invariant, no more protocol code may run. */
+  static void haltProcess(Throwable error) {
+    try {
+      LOGGER.error("Stopping after an unexpected error", error);
+    } finally {
+      Runtime.getRuntime().halt(1);
+    }
+  }
+
+  PositionClock createClock() {
+    return new PositionClock(System::nanoTime, config.getTopology().getInitialPosition());
+  }
+
+  /** Returns the TLS context for MySQL and HTTP clients, or null if TLS is off. */
+  @Nullable SslContext loadClientFacingTls() {
+    return config.getSettings().tls() ? config.getSecrets().loadServerTls(process.host()) : null;
+  }
+}

@@ -1,0 +1,61 @@
+package io.cellgate.cli.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellgate.core.topology.NodeSpec;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class PlacementTest {
+  private final ClusterConfig config = TestConfigs.createConfig(Path.of("unused"), 24);
+
+  @Test
+  void spreadsCopiesAndPrimariesEvenly() {
+    assertThat(countBy(config.getNodes().stream().map(ProcessConfig::host)).values())
+        .containsOnly(20L);
+    assertThat(countBy(streamShards().map(copies -> copies.getFirst().site())).values())
+        .containsOnly(8L);
+    assertThat(countBy(streamShards().map(copies -> copies.getFirst().host()))).hasSize(6);
+  }
+
+  @Test
+  void prefersTwoCopySitesAndSplitsPrimariesOfLostSite() {
+    streamShards()
+        .forEach(copies ->
+            assertThat(copies)
+                .filteredOn(copy -> copy.site().equals(copies.getLast().site()))
+                .hasSize(1));
+    assertThat(
+            countBy(
+                streamShards()
+                    .filter(copies -> copies.getFirst().site().equals("a"))
+                    .map(copies -> copies.get(1).site())))
+        .isEqualTo(Map.of("b", 4L, "c", 4L));
+  }
+
+  @Test
+  void copyOrderDoesNotDependOnFileOrder() {
+    List<ProcessConfig> shuffled = new ArrayList<>(config.getProcesses());
+    Collections.shuffle(shuffled, new Random(1));
+    ClusterConfig other = new ClusterConfig(config.getFile(), config.getSettings(), shuffled);
+    assertThat(other.getProcesses()).isEqualTo(config.getProcesses());
+    assertThat(other.computePlacementChecksum()).isEqualTo(config.computePlacementChecksum());
+  }
+
+  private Stream<List<NodeSpec>> streamShards() {
+    return IntStream.range(0, 24).mapToObj(config.getTopology()::getCopies);
+  }
+
+  private static Map<String, Long> countBy(Stream<String> values) {
+    return values.collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
+  }
+}

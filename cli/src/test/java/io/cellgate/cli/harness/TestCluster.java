@@ -1,0 +1,209 @@
+package io.cellgate.cli.harness;
+
+import io.cellgate.cli.admin.ClusterAdmin;
+import io.cellgate.cli.admin.ClusterStatus;
+import io.cellgate.cli.config.ClusterConfig;
+import io.cellgate.cli.config.DataDirectory;
+import io.cellgate.cli.config.DurableFiles;
+import io.cellgate.cli.local.LocalCluster;
+import io.cellgate.cli.local.ProcessLauncher;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+
+/**
+ * A cluster of real processes in a temporary directory. Closing it stops the processes, copies
+ * their logs to target/cluster-logs and deletes the data. They also stop if this JVM is killed.
+ */
+public final class TestCluster implements AutoCloseable {
+  private static final Duration SERVING_TIMEOUT = Duration.ofMinutes(2);
+  private static final String PASSWORD = "test-password";
+  private static final AtomicInteger DATABASE_COUNT = new AtomicInteger();
+
+  private static TestCluster shared;
+
+  public enum Driver {
+    MYSQL,
+    MARIADB
+  }
+
+  private final ClusterConfig config;
+  private final ProcessLauncher launcher;
+  private final ClusterAdmin admin;
+  private final Thread shutdownHook = new Thread(this::destroyCluster);
+  private final AtomicBoolean destroyed = new AtomicBoolean();
+
+  private TestCluster(ClusterConfig config) {
+    this.config = config;
+    this.launcher = new ProcessLauncher(config);
+    this.admin = new ClusterAdmin(config);
+    Runtime.getRuntime().addShutdownHook(shutdownHook);
+  }
+
+  /** Returns the cluster for tests that inject no fault: 3 shards, 10 ms between sites. */
+  public static synchronized TestCluster getShared() {
+    if (shared == null) {
+      shared =
+          start(
+              LocalCluster.Options.DEFAULT
+                  .withShardCount(3)
+                  .withLinkRoundTrip(Duration.ofMillis(10)));
+    }
+    return shared;
+  }
+
+  /** Starts a cluster with 40 ms between sites. */
+  public static TestCluster start(int shardCount) {
+    return start(LocalCluster.Options.DEFAULT.withShardCount(shardCount));
+  }
+
+  /** Starts a cluster on free ports. */
+  public static TestCluster start(LocalCluster.Options options) {
+    Path directory =
+        Path.of(System.getProperty("java.io.tmpdir"), "cellgate-test-" + UUID.randomUUID());
+    return new TestCluster(
+        LocalCluster.up(
+            directory,
+            options
+                .withFreePort()
+                .withPassword(Objects.requireNonNullElse(options.password(), PASSWORD))));
+  }
+
+  public ClusterConfig getConfig() {
+    return config;
+  }
+
+  public ClusterAdmin getAdmin() {
+    return admin;
+  }
+
+  public ClusterStatus getStatus() {
+    return admin.getStatus();
+  }
+
+  public Path getDataDirectory() {
+    return config.getDataRoot();
+  }
+
+  public String getPassword() {
+    return config.getRootPassword();
+  }
+
+  public int getPort(String site) {
+    return config.getProcess("router-" + site + "-0").mysqlPort();
+  }
+
+  /** Returns a URL without credentials. {@code database} may be empty. */
+  public String getJdbcUrl(Driver driver, String site, String database) {
+    return "jdbc:%s://127.0.0.1:%d/%s"
+        .formatted(driver.name().toLowerCase(Locale.ROOT), getPort(site), database);
+  }
+
+  /** Connects as root to database app through Connector/J. */
+  public Connection connect(String site) throws SQLException {
+    return connect(site, "app");
+  }
+
+  public Connection connect(String site, String database) throws SQLException {
+    return connect(Driver.MYSQL, site, database);
+  }
+
+  public Connection connect(Driver driver, String site, String database) throws SQLException {
+    return DriverManager.getConnection(
+        getJdbcUrl(driver, site, database) + "?socketTimeout=120000", "root", getPassword());
+  }
+
+  /** Creates a database that no other test uses, and returns its name. */
+  public String createDatabase() throws SQLException {
+    String name = "test_" + DATABASE_COUNT.incrementAndGet();
+    try (Connection connection = connect("a", "");
+        Statement statement = connection.createStatement()) {
+      statement.execute("CREATE DATABASE " + name);
+    }
+    return name;
+  }
+
+  /** Sends SIGKILL and waits until the processes are gone. */
+  public void kill(String... ids) {
+    launcher.killProcesses(List.of(ids));
+  }
+
+  public void killSite(String site) {
+    launcher.killProcesses(config.getProcessIds(site));
+  }
+
+  public void pause(String... ids) {
+    launcher.pauseProcesses(List.of(ids));
+  }
+
+  public void resume(String... ids) {
+    launcher.resumeProcesses(List.of(ids));
+  }
+
+  /** Kills {@code id} and deletes its data directory. */
+  public void wipe(String id) {
+    kill(id);
+    DurableFiles.deleteTree(new DataDirectory(config, id).getPath());
+  }
+
+  public ProcessLauncher getLauncher() {
+    return launcher;
+  }
+
+  /** Starts every process that is not running, and returns when they listen. */
+  public void startStopped() {
+    launcher.startProcesses(config.getProcessIds());
+  }
+
+  /** Waits until every shard has a primary and every running process serves. */
+  public void waitUntilServing() {
+    admin.waitUntilServing(SERVING_TIMEOUT);
+  }
+
+  /** Runs {@code cellgate ARGUMENTS --data-dir DIR}. */
+  public CommandResult runCommand(String... arguments) {
+    return CommandResult.runCellgate(
+        Stream.concat(Stream.of(arguments), Stream.of("--data-dir", getDataDirectory().toString()))
+            .toArray(String[]::new));
+  }
+
+  @Override
+  public void close() {
+    Runtime.getRuntime().removeShutdownHook(shutdownHook);
+    destroyCluster();
+  }
+
+  private void destroyCluster() {
+    if (destroyed.getAndSet(true)) {
+      return;
+    }
+    launcher.killProcesses(config.getProcessIds());
+    launcher.releaseResources(config.getProcessIds());
+    admin.close();
+    Path logDirectory =
+        Path.of("target", "cluster-logs", getDataDirectory().getFileName().toString());
+    DurableFiles.createDirectories(logDirectory);
+    try {
+      for (String id : config.getProcessIds()) {
+        Files.copy(new DataDirectory(config, id).getLogFile(), logDirectory.resolve(id + ".log"));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } finally {
+      DurableFiles.deleteTree(getDataDirectory());
+    }
+  }
+}
