@@ -93,6 +93,7 @@ final class ExplainExecution extends StepwiseExecution {
   private static List<String> describeSteps(Operation.Query query) {
     List<String> steps = new ArrayList<>();
     Projection projection = query.projection();
+    addIf(steps, query.inlineRows() != null, "in the router");
     addIf(steps, query.program().locking(), "lock");
     if (query.program().rowOutput() instanceof Aggregation aggregation) {
       addIf(steps, aggregation.firstRowOnly(), "first row");

@@ -46,7 +46,7 @@ final class ModifyByKeysExecution extends WriteExecution implements RowSink {
     if (!cursor.isFinished()) {
       return false;
     }
-    keysByShard.forEach((shard, keys) -> addScanRequest(shard, modify.encodedProgram(), keys));
+    keysByShard.forEach(this::addKeysRequest);
     return true;
   }
 
@@ -61,7 +61,7 @@ final class ModifyByKeysExecution extends WriteExecution implements RowSink {
     List<KeySpan> keys = keysByShard.computeIfAbsent(shard, _ -> new ArrayList<>());
     keys.add(KeySpan.ofKey(Keys.encodeKey(table, table.getPrimaryKey(), Row.of(values))));
     if (keys.size() == getRowsPerRequest(table)) {
-      addScanRequest(shard, modify.encodedProgram(), keys);
+      addKeysRequest(shard, keys);
       keysByShard.remove(shard);
     }
   }
@@ -69,5 +69,9 @@ final class ModifyByKeysExecution extends WriteExecution implements RowSink {
   @Override
   public boolean isFull() {
     return false;
+  }
+
+  private void addKeysRequest(int shard, List<KeySpan> keys) {
+    addScanRequest(shard, modify.encodedProgram(), keys, Long.MAX_VALUE);
   }
 }

@@ -15,11 +15,13 @@ final class ModifyExecution extends WriteExecution {
 
   @Override
   boolean prepareRequests() {
-    if (context.evaluateRowCount(modify.limit(), 1) > 0) {
+    long rowLimit = context.evaluateRowCount(modify.limit(), Long.MAX_VALUE);
+    if (rowLimit > 0) {
       modify
           .route()
           .computeSpans(context.parameters(), context.getShardCount())
-          .forEach((shard, spans) -> addScanRequest(shard, modify.encodedProgram(), spans));
+          .forEach(
+              (shard, spans) -> addScanRequest(shard, modify.encodedProgram(), spans, rowLimit));
     }
     return true;
   }

@@ -41,12 +41,10 @@ abstract class WriteExecution extends StepwiseExecution {
         .add(new ShardRequest(shard, program.bytes(), arguments, null));
   }
 
-  final void addScanRequest(int shard, EncodedProgram program, List<KeySpan> spans) {
+  final void addScanRequest(int shard, EncodedProgram program, List<KeySpan> spans, long rowLimit) {
     @Nullable Object[] parameters = program.selectParameters(context.parameters());
     addRequest(
-        shard,
-        program,
-        new ScanArguments(getPageLimits(), Long.MAX_VALUE, spans, parameters).encode());
+        shard, program, new ScanArguments(getPageLimits(), rowLimit, spans, parameters).encode());
   }
 
   final PageLimits getPageLimits() {

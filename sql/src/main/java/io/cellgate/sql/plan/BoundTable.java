@@ -20,6 +20,10 @@ record BoundTable(
     return table.definition();
   }
 
+  BoundTable toInner() {
+    return new BoundTable(alias, table, firstSlot, false, indexes);
+  }
+
   int getEndSlot() {
     return firstSlot + getDefinition().columns().size();
   }

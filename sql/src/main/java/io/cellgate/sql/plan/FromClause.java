@@ -9,6 +9,7 @@ import io.cellgate.sql.ast.Expression.Column;
 import io.cellgate.sql.ast.TableName;
 import io.cellgate.sql.ast.TableSource;
 import io.cellgate.sql.expression.BoundExpression;
+import io.cellgate.sql.expression.Call;
 import io.cellgate.sql.expression.ColumnSlot;
 import io.cellgate.sql.expression.Operator;
 import io.cellgate.sql.program.GuardedTable;
@@ -47,6 +48,7 @@ final class FromClause {
     if (where != null) {
       filters.addAll(bindConjuncts(where, scope, "where clause"));
     }
+    simplifyOuterJoins();
   }
 
   NameScope getScope() {
@@ -95,6 +97,35 @@ final class FromClause {
       mask |= 1 << findTableIndex(column.slot());
     }
     return mask;
+  }
+
+  /**
+   * A LEFT JOIN whose rows of NULLs the filters reject is an inner join, which can be reordered.
+   */
+  private void simplifyOuterJoins() {
+    // The conditions of a simplified join become filters, which can simplify earlier joins.
+    for (int index = tables.size() - 1; index > 0; index--) {
+      BoundTable table = tables.get(index);
+      if (table.outer() && filters.stream().anyMatch(filter -> rejectsNulls(filter, table))) {
+        tables.set(index, table.toInner());
+        filters.addAll(joinConditions.set(index, List.of()));
+      }
+    }
+  }
+
+  private static boolean rejectsNulls(BoundExpression filter, BoundTable table) {
+    if (!(filter instanceof Call call)) {
+      return false;
+    }
+    List<BoundExpression> operands =
+        switch (call.operator()) {
+          case EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL -> call.operands();
+          case IN, LIKE -> call.operands().subList(0, 1);
+          default -> List.of();
+        };
+    return operands.stream()
+        .anyMatch(
+            operand -> operand instanceof ColumnSlot column && table.containsSlot(column.slot()));
   }
 
   private NameScope addSource(TableSource source, boolean outer) {

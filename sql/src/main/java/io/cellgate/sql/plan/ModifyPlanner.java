@@ -6,10 +6,14 @@ import io.cellgate.sql.ast.Expression.Column;
 import io.cellgate.sql.ast.Select;
 import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.ast.TableSource;
+import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.program.AccessPath;
 import io.cellgate.sql.program.ModifyProgram;
 import io.cellgate.sql.program.RowUpdate;
+import io.cellgate.sql.program.SortKey;
 import io.cellgate.sql.program.TableScan;
+import io.cellgate.sql.schema.TableDefinition;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -67,28 +71,34 @@ final class ModifyPlanner {
   }
 
   private Plan createPlan(@Nullable RowUpdate update) {
-    TableScan scan = new JoinPlanner(from, ScanOrder.NONE, null).chooseJoin().scans().getFirst();
-    boolean movesScannedKeys =
-        update != null
-            && (update.assignsAny(scan.path().index().columns())
-                || update.assignsAny(table.getDefinition().getPrimaryKey().columns()));
-    boolean needsKeys =
-        !keySelect.orderBy().isEmpty()
-            || (!scan.path().selectsAtMostOneRow()
-                && (keySelect.limit() != null || movesScannedKeys));
+    List<SortKey> sortKeys = keySelect.orderBy().stream().map(this::bindOrderItem).toList();
+    JoinPlanner.Join join =
+        new JoinPlanner(from, ScanOrder.ofRequired(sortKeys), null).chooseJoin();
+    TableScan scan = join.scans().getFirst();
+    Route route = ShardRouting.createRoute(from, scan);
+    boolean modifiesWhileScanning =
+        join.sorted()
+            && (keySelect.limit() == null || ShardRouting.isSingleShard(route, scan))
+            && (update == null || !canRevisitRows(update, scan.path()));
     Operation operation =
-        needsKeys
-            ? createModifyByKeys(update)
-            : new Operation.Modify(
-                ShardRouting.createRoute(from, scan),
-                scan,
-                encodeProgram(scan, update),
-                binder.bindRowCount(keySelect.limit()));
+        modifiesWhileScanning
+            ? new Operation.Modify(
+                route, scan, encodeProgram(scan, update), binder.bindRowCount(keySelect.limit()))
+            : createModifyByKeys(update);
     return binder.createPlan(List.of(), Plan.Access.WRITE, operation);
   }
 
+  /** A row whose value changes in a column that {@code path} fixes leaves the path for good. */
+  private boolean canRevisitRows(RowUpdate update, AccessPath path) {
+    TableDefinition definition = table.getDefinition();
+    List<Integer> orderingColumns = new ArrayList<>(path.index().columns());
+    orderingColumns.addAll(definition.getPrimaryKey().columns());
+    orderingColumns.removeAll(path.findFixedColumns(definition));
+    return !path.selectsAtMostOneRow() && update.assignsAny(orderingColumns);
+  }
+
   private Operation createModifyByKeys(@Nullable RowUpdate update) {
-    keySelect.orderBy().forEach(this::checkOrderItem);
+
     AccessPath byPrimaryKey = AccessPath.ofFullScan(table.getDefinition());
     TableScan scan =
         new TableScan(table.table(), 0, byPrimaryKey, false, false, List.of(), List.of());
@@ -97,12 +107,13 @@ final class ModifyPlanner {
   }
 
   /** Refuses what has a meaning only in the ORDER BY of a SELECT: positions and aggregates. */
-  private void checkOrderItem(Select.OrderItem item) {
-    if (binder
-        .bind(item.expression(), from.getScope().createResolver("order clause"))
-        .isConstant()) {
+  private SortKey bindOrderItem(Select.OrderItem item) {
+    BoundExpression key =
+        binder.bind(item.expression(), from.getScope().createResolver("order clause"));
+    if (key.isConstant()) {
       throw SqlError.unsupported("a constant in the ORDER BY of UPDATE or DELETE");
     }
+    return new SortKey(key, item.descending());
   }
 
   private static EncodedProgram encodeProgram(TableScan scan, @Nullable RowUpdate update) {

@@ -37,7 +37,7 @@ public sealed interface Operation {
       InsertProgram program, EncodedProgram encodedProgram, List<List<BoundExpression>> rows)
       implements Operation {}
 
-  /** An UPDATE or DELETE that changes rows as it finds them. With a limit, it has one row. */
+  /** An UPDATE or DELETE that changes rows as it finds them. With a limit, it has one shard. */
   record Modify(
       Route route, TableScan scan, EncodedProgram encodedProgram, @Nullable BoundExpression limit)
       implements Operation {}

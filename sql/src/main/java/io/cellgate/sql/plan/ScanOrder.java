@@ -1,9 +1,7 @@
 package io.cellgate.sql.plan;
 
-import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.ColumnSlot;
 import io.cellgate.sql.program.AccessPath;
-import io.cellgate.sql.program.KeyCondition;
 import io.cellgate.sql.program.SortKey;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -19,7 +17,20 @@ import org.jspecify.annotations.Nullable;
  * @param costFactor what a scan in this order costs, relative to the same scan in another
  */
 record ScanOrder(List<SortKey> keys, double costFactor) {
-  static final ScanOrder NONE = new ScanOrder(List.of(), 1);
+  /** An index that gives the order beats a table scan, since it needs no memory for a sort. */
+  private static final double REQUIRED_ORDER_COST_FACTOR = 0.2;
+
+  /** Groups are usually few, so their order only decides between otherwise equal paths. */
+  private static final double OPTIONAL_ORDER_COST_FACTOR = 0.9;
+
+  /** Returns an order that saves a sort, or lets the scan end early. */
+  static ScanOrder ofRequired(List<SortKey> keys) {
+    return new ScanOrder(keys, keys.isEmpty() ? 1 : REQUIRED_ORDER_COST_FACTOR);
+  }
+
+  static ScanOrder ofOptional(List<SortKey> keys) {
+    return new ScanOrder(keys, OPTIONAL_ORDER_COST_FACTOR);
+  }
 
   /**
    * Returns {@code path} in the direction that gives this order, or null if neither does.
@@ -30,7 +41,7 @@ record ScanOrder(List<SortKey> keys, double costFactor) {
     List<Integer> primaryKey = table.getDefinition().getPrimaryKey().columns();
     Deque<Integer> keyColumns = new ArrayDeque<>(path.index().columns());
     keyColumns.addAll(primaryKey);
-    Set<Integer> fixedColumns = findFixedColumns(table, path);
+    Set<Integer> fixedColumns = new HashSet<>(path.findFixedColumns(table.getDefinition()));
     Boolean descending = null;
     for (SortKey key : keys) {
       boolean isRowFixed =
@@ -54,24 +65,5 @@ record ScanOrder(List<SortKey> keys, double costFactor) {
       fixedColumns.add(column);
     }
     return new AccessPath(path.index(), path.conditions(), Boolean.TRUE.equals(descending));
-  }
-
-  /** Returns the columns that have the same value in every key that {@code path} visits. */
-  private static Set<Integer> findFixedColumns(BoundTable table, AccessPath path) {
-    List<Integer> keyColumns = AccessPath.getKeyColumns(table.getDefinition(), path.index());
-    List<List<BoundExpression>> firstPrefix = path.conditions().getFirst().prefix();
-    Set<Integer> columns = new HashSet<>();
-    for (int depth = 0; depth < firstPrefix.size(); depth++) {
-      int position = depth;
-      List<BoundExpression> values = firstPrefix.get(depth);
-      if (values.size() == 1
-          && path.conditions().stream()
-              .map(KeyCondition::prefix)
-              .allMatch(
-                  prefix -> position < prefix.size() && prefix.get(position).equals(values))) {
-        columns.add(keyColumns.get(depth));
-      }
-    }
-    return columns;
   }
 }

@@ -22,12 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Divides a SELECT between the nodes and the router. */
 final class SelectPlanner {
-  /** An index that gives the order beats a table scan, since it needs no memory for a sort. */
-  private static final double ORDERED_SCAN_COST_FACTOR = 0.2;
-
-  /** Groups are usually few, so their order only decides between otherwise equal paths. */
-  private static final double GROUPED_SCAN_COST_FACTOR = 0.9;
-
   private final Select select;
   private final StatementBinder binder;
   private final FromClause from;
@@ -77,7 +71,7 @@ final class SelectPlanner {
       from.addFilter(having);
     }
     List<BoundExpression> nodeOutputs = getProjectedExpressions().toList();
-    ScanOrder order = new ScanOrder(sortKeys, sortKeys.isEmpty() ? 1 : ORDERED_SCAN_COST_FACTOR);
+    ScanOrder order = ScanOrder.ofRequired(sortKeys);
     JoinPlanner.Join join = new JoinPlanner(from, order, nodeOutputs).chooseJoin();
     Route route = ShardRouting.createRoute(from, join.scans().getFirst());
     boolean needsKeys =
@@ -106,10 +100,8 @@ final class SelectPlanner {
 
     SortKey extremeKey = columns.isEmpty() ? findExtremeKey() : null;
     boolean hasEarlyEnd = extremeKey != null || (select.limit() != null && !groupKeys.isEmpty());
-    ScanOrder order =
-        new ScanOrder(
-            extremeKey == null ? orderedGroupKeys : List.of(extremeKey),
-            hasEarlyEnd ? ORDERED_SCAN_COST_FACTOR : GROUPED_SCAN_COST_FACTOR);
+    List<SortKey> scanKeys = extremeKey == null ? orderedGroupKeys : List.of(extremeKey);
+    ScanOrder order = hasEarlyEnd ? ScanOrder.ofRequired(scanKeys) : ScanOrder.ofOptional(scanKeys);
     JoinPlanner.Join join = new JoinPlanner(from, order, nodeOutputs).chooseJoin();
     Aggregation aggregation =
         new Aggregation(

@@ -2,10 +2,12 @@ package io.cellgate.sql.program;
 
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Row;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,20 @@ public record AccessPath(IndexDefinition index, List<KeyCondition> conditions, b
     return conditions.size() == 1
         && conditions.getFirst().getSpanCount() == 1
         && selectsSingleKeys();
+  }
+
+  /** Returns the columns that have the same value in every key that this path visits. */
+  public List<Integer> findFixedColumns(TableDefinition table) {
+    List<List<BoundExpression>> firstPrefix = conditions.getFirst().prefix();
+    return IntStream.range(0, firstPrefix.size())
+        .filter(depth -> firstPrefix.get(depth).size() == 1)
+        .filter(depth ->
+            conditions.stream()
+                .map(KeyCondition::prefix)
+                .allMatch(prefix ->
+                    depth < prefix.size() && prefix.get(depth).equals(firstPrefix.get(depth))))
+        .mapToObj(getKeyColumns(table, index)::get)
+        .toList();
   }
 
   /** Evaluates the conditions, which can read outer tables in {@code row}. Spans can overlap. */

@@ -4,8 +4,6 @@ import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.ShardProgram;
 import io.cellgate.core.shard.ShardView;
-import io.cellgate.sql.schema.StoredRow;
-import io.cellgate.sql.type.Row;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,34 +18,11 @@ public record ModifyProgram(TableScan scan, @Nullable RowUpdate update) implemen
       ShardView view, byte[] arguments, byte @Nullable [] continuation, ByteWriter output) {
     ScanArguments scanArguments = ScanArguments.decode(arguments);
     PageBudget budget = new PageBudget(scanArguments.pageLimits());
-    TableWriter writer = new TableWriter(scan.getDefinition(), view);
     PageWriter page =
-        new PageWriter() {
-          private WriteResult result = WriteResult.NONE;
-
-          @Override
-          public boolean addRow(JoinedRow row) {
-            budget.chargeKeys(scan.getDefinition().indexes().size() - 1);
-            boolean changed = modifyRow(writer, row.getStoredRow(0), scanArguments.parameters());
-            result = result.add(WriteResult.ofRow(changed));
-            return true;
-          }
-
-          @Override
-          public void finishPage() {
-            result.writeTo(output);
-          }
-        };
+        new ModifyPage(
+            new TableWriter(scan.getDefinition(), view), update, scanArguments, budget, output);
     return new JoinScanner(List.of(scan), true, view, scanArguments, budget, page)
         .scanPage(continuation);
-  }
-
-  private boolean modifyRow(TableWriter writer, StoredRow row, @Nullable Object[] parameters) {
-    if (update != null) {
-      return writer.updateRow(row, update, Row.EMPTY, parameters);
-    }
-    writer.deleteRow(row);
-    return true;
   }
 
   public byte[] encode() {

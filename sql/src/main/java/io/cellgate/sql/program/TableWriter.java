@@ -5,17 +5,16 @@ import static java.util.Objects.requireNonNull;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.shard.ShardView;
 import io.cellgate.sql.SqlError;
+import io.cellgate.sql.catalog.DuplicateKeyError;
 import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.Keys;
 import io.cellgate.sql.schema.RowFormat;
 import io.cellgate.sql.schema.StoredRow;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Row;
-import io.cellgate.sql.type.TextFormat;
 import io.cellgate.sql.type.Values;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Changes the rows of one table together with all its indexes, readable or not. */
@@ -29,6 +28,10 @@ final class TableWriter {
   TableWriter(TableDefinition table, ShardView view) {
     this.table = table;
     this.view = view;
+  }
+
+  int getIndexCount() {
+    return table.indexes().size();
   }
 
   /** Locks the unique keys of {@code row} up to the first that another row has. */
@@ -80,14 +83,7 @@ final class TableWriter {
   }
 
   DatabaseException createDuplicateError(IndexDefinition index, Row row) {
-    String entry =
-        index.columns().stream()
-            .map(column ->
-                TextFormat.formatString(
-                    table.getColumnType(column), requireNonNull(row.getValue(column))))
-            .collect(Collectors.joining("-"));
-    return SqlError.DUPLICATE_KEY.toException(
-        "Duplicate entry '%.192s' for key '%s.%s'".formatted(entry, table.name(), index.name()));
+    return DuplicateKeyError.create(table, index, row);
   }
 
   private void replaceRow(Row oldRow, Row newRow, byte[] newRowBytes) {

@@ -8,10 +8,13 @@ import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.error.ErrorCode;
 import io.cellgate.core.shard.Transaction;
 import io.cellgate.sql.SqlError;
+import io.cellgate.sql.ast.DdlStatement;
+import io.cellgate.sql.parser.Parser;
 import io.cellgate.sql.program.PageLimits;
 import io.cellgate.sql.testing.MemoryCluster;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -168,6 +171,26 @@ class ExecutionTest {
       assertThatThrownBy(() -> database.finish(statement))
           .matches(error -> ((DatabaseException) error).hasCode(ClusterError.SCHEMA_CHANGED));
     }
+  }
+
+  @Test
+  void writesMaintainIndexesThatAreBeingBackfilled() {
+    String sql =
+        "ALTER TABLE stock ADD KEY by_quantity (quantity), ADD UNIQUE KEY by_note (id, note)";
+    CompletableFuture<Long> ddl = database.startDdl((DdlStatement) Parser.parse(sql).statement());
+    for (int id = 0; !ddl.isDone(); id++) {
+      try {
+        database.run("UPDATE stock SET quantity = quantity + 1, note = 'x' WHERE id = " + id);
+        database.run("DELETE FROM stock WHERE id = " + (ROW_COUNT - id));
+        database.run("INSERT INTO stock VALUES (%d, 1, NULL)".formatted(-1 - id));
+      } catch (DatabaseException e) {
+        assertThat(e.getCode())
+            .isIn(ClusterError.SCHEMA_CHANGED.getCode(), ClusterError.CONFLICT.getCode());
+      }
+      database.loop.runNextTask();
+    }
+    assertThat(ddl).isCompleted();
+    database.assertStorageIsConsistent();
   }
 
   @Test

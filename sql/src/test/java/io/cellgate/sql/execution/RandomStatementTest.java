@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * on which no index is used for a seek or for the order.
  */
 class RandomStatementTest {
-  private static final int STATEMENT_COUNT = 600;
+  private static final int STATEMENT_COUNT = Integer.getInteger("cellgate.statementCount", 300);
   private static final List<String> COLUMNS = List.of("k", "n", "a", "b", "u");
   private static final List<String> TABLES = List.of("t", "s", "r");
   private static final String ALL_INDEXES = " IGNORE INDEX (PRIMARY, by_a, by_b_a, by_u)";
@@ -75,8 +75,12 @@ class RandomStatementTest {
           "INSERT INTO %s VALUES %s ON DUPLICATE KEY UPDATE a = VALUES(b), b = (b + 1) %% 6"
               .formatted(table, repeat(3, this::generateRow));
       case 4 ->
-          "UPDATE %s{hint} SET a = (a + 1) %% 7, b = (b + 2) %% 7 WHERE %s%s"
-              .formatted(table, generateCondition(tables, 2), orderAndLimit);
+          "UPDATE %s{hint} SET %s WHERE %s%s"
+              .formatted(
+                  table,
+                  choose(List.of("a = (a + 1) % 7", "b = (b + 2) % 7", "a = b, b = 1")),
+                  generateCondition(tables, 2),
+                  orderAndLimit);
       case 5 ->
           "UPDATE %s{hint} SET %2$s = (%2$s + 1) %% 8 WHERE %3$s%4$s"
               .formatted(

@@ -29,6 +29,7 @@ import io.cellgate.sql.schema.ShardHash;
 import io.cellgate.sql.schema.StoredRow;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.testing.MemoryCluster;
+import io.cellgate.sql.testing.TestLoop;
 import io.cellgate.sql.type.Literals;
 import io.cellgate.sql.type.SqlType;
 import java.time.Duration;
@@ -63,9 +64,7 @@ final class TestDatabase implements StatementEnvironment {
   /** Runs an autocommit statement and returns its rows, or one line of counts for a write. */
   List<String> run(String sql) {
     if (Parser.parse(sql).statement() instanceof DdlStatement ddl) {
-      CompletableFuture<Long> done = new CompletableFuture<>();
-      new DdlExecutor(cluster, loop, catalogCache)
-          .execute(ddl, "app", "root", Callback.of(done::complete, done::completeExceptionally));
+      CompletableFuture<Long> done = startDdl(ddl);
       loop.runUntil(done::isDone);
       if (done.isCompletedExceptionally()) {
         throw (DatabaseException) done.exceptionNow();
@@ -77,6 +76,13 @@ final class TestDatabase implements StatementEnvironment {
 
   List<String> run(String sql, ShardSession session) {
     return finish(create(sql, session));
+  }
+
+  CompletableFuture<Long> startDdl(DdlStatement ddl) {
+    CompletableFuture<Long> done = new CompletableFuture<>();
+    new DdlExecutor(cluster, loop, catalogCache)
+        .execute(ddl, "app", "root", Callback.of(done::complete, done::completeExceptionally));
+    return done;
   }
 
   /** Returns a statement that has not started. It is autocommit if {@code session} is null. */

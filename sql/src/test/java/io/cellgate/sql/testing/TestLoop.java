@@ -1,4 +1,4 @@
-package io.cellgate.sql.execution;
+package io.cellgate.sql.testing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** An event loop that a test drives, with simulated time. */
-final class TestLoop implements EventLoop {
+public final class TestLoop implements EventLoop {
   private record Task(long dueNanos, long sequence, Runnable action) {}
 
   private final PriorityQueue<Task> tasks =
@@ -24,7 +24,7 @@ final class TestLoop implements EventLoop {
   private long nextSequence;
 
   /** Returns false if no task was pending. */
-  boolean runNextTask() {
+  public boolean runNextTask() {
     Task task = tasks.poll();
     if (task == null) {
       return false;
@@ -34,7 +34,7 @@ final class TestLoop implements EventLoop {
     return true;
   }
 
-  void runUntil(BooleanSupplier condition) {
+  public void runUntil(BooleanSupplier condition) {
     while (!condition.getAsBoolean()) {
       assertThat(runNextTask()).as("a task is pending").isTrue();
     }
