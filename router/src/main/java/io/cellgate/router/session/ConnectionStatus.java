@@ -1,0 +1,18 @@
+package io.cellgate.router.session;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One row of SHOW PROCESSLIST.
+ *
+ * @param seconds since the last command started
+ * @param statementText null if the connection is idle
+ */
+record ConnectionStatus(
+    long id,
+    String user,
+    String host,
+    @Nullable String database,
+    long seconds,
+    boolean isInTransaction,
+    @Nullable String statementText) {}

@@ -1,0 +1,47 @@
+package io.cellgate.router.session;
+
+import io.cellgate.sql.SqlError;
+import io.cellgate.sql.ast.Expression;
+import io.cellgate.sql.expression.Binder;
+import io.cellgate.sql.expression.Constant;
+import io.cellgate.sql.expression.Scope;
+import io.cellgate.sql.expression.SessionValue;
+import io.cellgate.sql.type.Row;
+import io.cellgate.sql.type.SqlType;
+import org.jspecify.annotations.Nullable;
+
+/** Evaluates the expressions of SET and KILL, which can use variables but no table. */
+final class ConstantEvaluator implements Scope {
+  private final SessionState state;
+  private final @Nullable Object[] parameters;
+
+  ConstantEvaluator(SessionState state, @Nullable Object[] parameters) {
+    this.state = state;
+    this.parameters = parameters;
+  }
+
+  @Nullable Object evaluate(Expression expression) {
+    return new Binder(this).bind(expression).evaluate(Row.EMPTY, parameters);
+  }
+
+  @Override
+  public @Nullable Constant resolve(Expression node) {
+    return switch (node) {
+      case Expression.Parameter(int index) -> createConstant(parameters[index]);
+      case Expression.SystemVariable _, Expression.UserVariable _ ->
+          createConstant(state.readVariable(node));
+      case Expression.Column column ->
+          throw SqlError.UNKNOWN_COLUMN.toException("Unknown column '" + column.name() + "'");
+      default -> null;
+    };
+  }
+
+  @Override
+  public Constant bindSessionValue(SessionValue value) {
+    return new Constant(state.getSessionValue(value), value.getType());
+  }
+
+  private static Constant createConstant(@Nullable Object value) {
+    return new Constant(value, SqlType.ofValue(value));
+  }
+}

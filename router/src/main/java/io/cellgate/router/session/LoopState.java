@@ -1,0 +1,41 @@
+package io.cellgate.router.session;
+
+import io.cellgate.core.position.PositionToken;
+import io.cellgate.core.runtime.EventLoop;
+import io.cellgate.core.shard.Cluster;
+import io.cellgate.mysql.StateChange;
+import io.cellgate.sql.parser.Normalizer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** What the sessions of one event loop share. Only that loop uses its mutable members. */
+final class LoopState {
+  final EventLoop loop;
+  final Cluster cluster;
+  final Normalizer normalizer = new Normalizer();
+  final Map<Integer, Session> sessions = new HashMap<>();
+  private final long clusterId;
+  private long encodedPosition = -1;
+  private List<StateChange> encodedToken = List.of();
+
+  LoopState(SqlLoop sqlLoop, long clusterId) {
+    this.loop = sqlLoop.loop();
+    this.cluster = sqlLoop.cluster();
+    this.clusterId = clusterId;
+  }
+
+  /** Most reads of a loop share the site cut, so its token is encoded once for all of them. */
+  List<StateChange> getTokenChange(long position) {
+    if (position != encodedPosition) {
+      String token = PositionToken.encode(clusterId, position);
+      encodedToken = List.of(StateChange.ofVariable(SystemVariables.POSITION_TOKEN, token));
+      encodedPosition = position;
+    }
+    return encodedToken;
+  }
+
+  void closeSessions() {
+    List.copyOf(sessions.values()).forEach(Session::disconnect);
+  }
+}

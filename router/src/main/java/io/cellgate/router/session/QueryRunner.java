@@ -1,0 +1,259 @@
+package io.cellgate.router.session;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.runtime.Callback;
+import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.core.shard.ShardSession;
+import io.cellgate.mysql.ResponseWriter;
+import io.cellgate.mysql.ResultColumns;
+import io.cellgate.router.session.StatementTemplate.CompiledPlan;
+import io.cellgate.sql.ast.Select;
+import io.cellgate.sql.ast.Statement;
+import io.cellgate.sql.catalog.Catalog;
+import io.cellgate.sql.catalog.CatalogCache;
+import io.cellgate.sql.execution.Execution;
+import io.cellgate.sql.execution.ExecutionContext;
+import io.cellgate.sql.execution.RowSink;
+import io.cellgate.sql.execution.StatementResult;
+import io.cellgate.sql.plan.Plan;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the planned statements of one connection and streams their rows to it. One instance serves
+ * them all, as their sink and callback, so that a point read allocates nothing here.
+ */
+final class QueryRunner implements RowSink, Callback<StatementResult> {
+  private static final int MAX_ATTEMPTS = 8;
+
+  /** How long an interrupted statement may take to stop before its transaction is given up. */
+  private static final long INTERRUPT_GRACE_NANOS = MILLISECONDS.toNanos(200);
+
+  private static final Object[] NO_PARAMETERS = {};
+
+  private final SessionState state;
+  private final TransactionState transaction;
+  private final Responder responder;
+  private final ResponseWriter responses;
+
+  /** Null between statements. */
+  private @Nullable StatementTemplate template;
+
+  private @Nullable Object[] parameters = NO_PARAMETERS;
+  private int attemptCount;
+  private long catalogGeneration;
+  private ResultColumns columns = ResultColumns.NONE;
+  private @Nullable Execution execution;
+  private boolean usesShards;
+  private boolean hasSentRows;
+  private boolean isPaused;
+  private @Nullable DatabaseException interruption;
+  private boolean isSessionClosed;
+  private Cancellable timer = Cancellable.NONE;
+
+  QueryRunner(SessionState state, Responder responder) {
+    this.state = state;
+    this.transaction = state.transaction;
+    this.responder = responder;
+    this.responses = state.connection.getResponses();
+  }
+
+  void run(StatementTemplate statement, @Nullable Object[] values) {
+    template = statement;
+    parameters = values;
+    attemptCount = 0;
+    hasSentRows = false;
+    interruption = null;
+    isSessionClosed = false;
+    long timeoutNanos = getTimeoutNanos(statement.getStatement());
+    if (timeoutNanos > 0) {
+      timer = state.loop.loop.schedule(timeoutNanos, () -> interruptAfterTimeout(timeoutNanos));
+    }
+    if (statement.isMetadataQuery()) {
+      refreshCatalog(_ -> startAttempt());
+    } else {
+      startAttempt();
+    }
+  }
+
+  /** Runs a query whose rows the router already has. */
+  void run(Select select, @Nullable Object[] values) {
+    run(StatementTemplate.of(select), values);
+  }
+
+  /** Stops the running statement, if any, with {@code error}. */
+  void interrupt(DatabaseException error) {
+    if (template == null || interruption != null) {
+      return;
+    }
+    interruption = error;
+    timer.cancel();
+    timer = state.loop.loop.schedule(INTERRUPT_GRACE_NANOS, this::closeSession);
+    if (execution != null) {
+      execution.cancel(error);
+    }
+  }
+
+  void resumeOutput() {
+    if (isPaused && execution != null) {
+      isPaused = false;
+      execution.resume();
+    }
+  }
+
+  @Override
+  public void writeRow(byte[] buffer, int offset, int length) {
+    beginResultSet();
+    responses.writeRow(columns, buffer, offset, length);
+  }
+
+  @Override
+  public boolean isFull() {
+    isPaused = !state.connection.isWritable();
+    return isPaused;
+  }
+
+  @Override
+  public void onSuccess(StatementResult result) {
+    if (usesShards) {
+      transaction.finishStatement();
+    }
+    clearStatement();
+    if (columns.getCount() > 0) {
+      state.recordRowCounts(-1, result.matchedRows());
+      beginResultSet();
+      responder.endResultSet();
+      return;
+    }
+    if (result.idGenerated()) {
+      state.setLastInsertId(result.lastInsertId());
+    }
+    long rowCount =
+        state.connection.reportsFoundRows() ? result.matchedRows() : result.affectedRows();
+    state.recordRowCounts(rowCount, result.matchedRows());
+    responder.sendOk(rowCount, result.lastInsertId());
+  }
+
+  @Override
+  public void onFailure(DatabaseException failure) {
+    execution = null;
+    DatabaseException error =
+        interruption != null && failure.hasCode(ClusterError.INTERRUPTED) ? interruption : failure;
+    boolean isRestartable =
+        usesShards && transaction.failStatement(error, hasSentRows, isSessionClosed);
+    if (hasSentRows || attemptCount >= MAX_ATTEMPTS || transaction.isLost()) {
+      sendError(error);
+    } else if (isRestartable && error.hasCode(ClusterError.CONFLICT)) {
+      retryStatement();
+    } else if (CatalogCache.isStaleCatalogError(error)) {
+      // A new session can reach the catalog's position even if the catalog is unchanged.
+      boolean isRetriedAnyway = isRestartable && error.hasCode(ClusterError.SCHEMA_CHANGED);
+      refreshCatalog(catalog -> {
+        if (isRetriedAnyway || catalog.getGeneration() != catalogGeneration) {
+          retryStatement();
+        } else {
+          sendError(error);
+        }
+      });
+    } else {
+      sendError(error);
+    }
+  }
+
+  private void startAttempt() {
+    if (interruption != null) {
+      sendError(interruption);
+      return;
+    }
+    attemptCount++;
+    usesShards = false;
+    try {
+      execution = createExecution();
+    } catch (DatabaseException e) {
+      onFailure(e);
+      return;
+    }
+    execution.resume();
+  }
+
+  private Execution createExecution() {
+    Catalog catalog = state.getCatalog();
+    catalogGeneration = catalog.getGeneration();
+    CompiledPlan compiled = requireNonNull(template).getPlan(catalog, parameters, state);
+    columns = compiled.columns();
+    Plan.Access access = compiled.plan().getAccess();
+    ShardSession session =
+        access == Plan.Access.ROUTER
+            ? null
+            : transaction.beginStatement(access != Plan.Access.READ, catalog);
+    usesShards = session != null;
+    boolean commits = usesShards && transaction.isCommittedByStatement();
+    ExecutionContext context = new ExecutionContext(state, session, commits, parameters);
+    return Execution.create(compiled.plan(), context, this, this);
+  }
+
+  private void retryStatement() {
+    state.server.counters.statementRetries.increment();
+    responder.runGuarded(this::startAttempt);
+  }
+
+  private void refreshCatalog(Consumer<Catalog> next) {
+    state.refreshCatalog(
+        Callback.of(catalog -> responder.runGuarded(() -> next.accept(catalog)), this::sendError));
+  }
+
+  /** Waits for the first row, so that the statement can be retried until then. */
+  private void beginResultSet() {
+    if (!hasSentRows) {
+      hasSentRows = true;
+      responses.beginResultSet(columns);
+    }
+  }
+
+  private void sendError(DatabaseException error) {
+    transaction.reportFailure(error);
+    clearStatement();
+    responder.sendError(error);
+  }
+
+  private void clearStatement() {
+    template = null;
+    parameters = NO_PARAMETERS;
+    execution = null;
+    isPaused = false;
+    timer.cancel();
+    timer = Cancellable.NONE;
+  }
+
+  private void closeSession() {
+    if (execution != null && usesShards) {
+      isSessionClosed = true;
+      transaction.interruptStatement();
+    }
+  }
+
+  private long getTimeoutNanos(Statement statement) {
+    SessionSettings settings = state.getSettings();
+    if (statement instanceof Select select) {
+      if (select.maxExecutionMillis() > 0) {
+        return MILLISECONDS.toNanos(select.maxExecutionMillis());
+      }
+      if (settings.selectTimeoutNanos > 0) {
+        return settings.selectTimeoutNanos;
+      }
+    }
+    return settings.statementTimeoutNanos;
+  }
+
+  private void interruptAfterTimeout(long timeoutNanos) {
+    interrupt(
+        SessionError.STATEMENT_TIMEOUT.toException(
+            "Query execution was interrupted: it exceeded its limit of %d ms"
+                .formatted(Duration.ofNanos(timeoutNanos).toMillis())));
+  }
+}

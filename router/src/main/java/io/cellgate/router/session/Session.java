@@ -1,0 +1,273 @@
+package io.cellgate.router.session;
+
+import io.cellgate.core.auth.PasswordHash;
+import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.runtime.Callback;
+import io.cellgate.mysql.CommandHandler;
+import io.cellgate.mysql.MysqlConnection;
+import io.cellgate.mysql.PreparedStatement;
+import io.cellgate.mysql.ResultColumns;
+import io.cellgate.mysql.StateChange;
+import io.cellgate.mysql.StatusFlags;
+import io.cellgate.sql.SqlError;
+import io.cellgate.sql.ast.DdlStatement;
+import io.cellgate.sql.ast.Literal;
+import io.cellgate.sql.ast.SessionStatement;
+import io.cellgate.sql.ast.Statement;
+import io.cellgate.sql.catalog.Account;
+import io.cellgate.sql.catalog.Catalog;
+import io.cellgate.sql.catalog.CatalogCache;
+import io.cellgate.sql.parser.NormalizedStatement;
+import io.cellgate.sql.parser.ParsedStatement;
+import io.cellgate.sql.parser.Parser;
+import io.cellgate.sql.type.Literals;
+import java.lang.ref.WeakReference;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the protocol commands of one connection into statements. */
+final class Session implements CommandHandler {
+
+  private final ServerState server;
+  private final MysqlConnection connection;
+  private final SessionState state;
+  private final TransactionState transaction;
+  private final Responder responder;
+  private final StatementDispatcher dispatcher;
+
+  Session(ServerState server, LoopState loop, MysqlConnection connection) {
+    this.server = server;
+    this.connection = connection;
+    this.state = new SessionState(server, loop, connection);
+    this.transaction = state.transaction;
+    this.responder = new Responder(state);
+    this.dispatcher = new StatementDispatcher(state, responder);
+  }
+
+  @Override
+  public void verifyPassword(
+      String user, Predicate<PasswordHash> isMatch, Callback<Boolean> callback) {
+    Predicate<Catalog> isAccepted =
+        catalog -> {
+          Account account = catalog.findAccount(user);
+          return account != null && isMatch.test(account.passwordHash());
+        };
+    Consumer<Boolean> respond =
+        result -> {
+          server.counters.failedLogins.add(result ? 0 : 1);
+          callback.onSuccess(result);
+        };
+    if (user.equals(SessionState.ROOT_USER)) {
+      respond.accept(isMatch.test(server.options.rootPassword()));
+    } else if (isAccepted.test(state.getCatalog())) {
+      respond.accept(true);
+    } else {
+      state.refreshCatalog(
+          responder.continueWith(catalog -> respond.accept(isAccepted.test(catalog))));
+    }
+  }
+
+  @Override
+  public void logIn(String user, String database) {
+    state.reset(user);
+    if (database.isEmpty()) {
+      state.setDatabase(null);
+      responder.sendOk();
+    } else {
+      useDatabase(database);
+    }
+  }
+
+  @Override
+  public void executeQuery(byte[] payload, int offset) {
+    try {
+      executeText(payload, offset);
+    } catch (RuntimeException e) {
+      responder.handleException(e);
+    }
+  }
+
+  @Override
+  public void prepareStatement(
+      byte[] payload, int offset, BiConsumer<PreparedStatement, ResultColumns> onPrepared) {
+    byte[] text = Arrays.copyOfRange(payload, offset, payload.length);
+    StatementTemplate template = server.statements.getPreparedTemplate(text, state.getDatabase());
+    describeColumns(template, columns -> onPrepared.accept(new Prepared(text, template), columns));
+  }
+
+  @Override
+  public void useDatabase(String database) {
+    responder.runGuarded(() -> dispatcher.useDatabase(database));
+  }
+
+  @Override
+  public void listFields(String table) {
+    ParsedStatement select = Parser.parse("SELECT * FROM `" + table.replace("`", "``") + "`");
+    describeColumns(
+        new StatementTemplate(select, state.getDatabase()),
+        connection.getResponses()::writeFieldList);
+  }
+
+  @Override
+  public void killConnection(long connectionId) {
+    dispatcher.killConnection(connectionId, false);
+  }
+
+  @Override
+  public void resetSession() {
+    state.reset(state.getUser());
+    responder.sendOk();
+  }
+
+  @Override
+  public String getStatistics() {
+    return "Uptime: %d  Threads: %d  Questions: %d"
+        .formatted(
+            server.getUptimeSeconds(),
+            server.getConnectionCount(),
+            server.counters.statements.sum());
+  }
+
+  @Override
+  public int getStatusFlags() {
+    return transaction.getStatusFlags()
+        | (state.getSettings().isAutocommit ? StatusFlags.AUTOCOMMIT : 0)
+        | (responder.hasNextStatement() ? StatusFlags.MORE_RESULTS : 0);
+  }
+
+  @Override
+  public List<StateChange> takeStateChanges() {
+    return state.takeStateChanges();
+  }
+
+  @Override
+  public void resumeOutput() {
+    responder.resumeOutput();
+    responder.runGuarded(dispatcher::resumeOutput);
+  }
+
+  @Override
+  public void close() {
+    state.loop.sessions.remove(connection.getId());
+    server.connectionPermits.release();
+    dispatcher.interruptQuery();
+    transaction.end();
+    state.userVariables.clear();
+  }
+
+  void disconnect() {
+    connection.close();
+  }
+
+  /** Returns false, and does nothing, unless {@code isPermitted} accepts this session's user. */
+  boolean kill(Predicate<String> isPermitted, boolean isQueryOnly) {
+    if (!isPermitted.test(state.getUser())) {
+      return false;
+    }
+    if (isQueryOnly) {
+      dispatcher.interruptStatement();
+    } else {
+      disconnect();
+    }
+    return true;
+  }
+
+  ConnectionStatus getStatus() {
+
+    return new ConnectionStatus(
+        connection.getId(),
+        state.getUser(),
+        connection.getClientAddress(),
+        state.getDatabase(),
+        connection.getTimeSinceLastCommand().toSeconds(),
+        transaction.isOpen(),
+        responder.getStatementText());
+  }
+
+  private void executeText(byte[] payload, int offset) {
+    NormalizedStatement normalized =
+        state.loop.normalizer.normalize(payload, offset, payload.length);
+    int nextOffset = normalized.getNextOffset();
+    if (nextOffset < payload.length) {
+      if (!connection.allowsMultiStatements()) {
+        throw SqlError.SYNTAX.toException(
+            "The query has several statements, but the client did not enable multi-statements");
+      }
+      responder.setNextStatement(() -> executeText(payload, nextOffset));
+    }
+    StatementTemplate template =
+        server.statements.getTemplate(normalized, nextOffset - offset, state.getDatabase());
+    List<Literal> literals = normalized.getParameters();
+    @Nullable Object[] parameters = new Object[literals.size()];
+    for (int index = 0; index < parameters.length; index++) {
+      parameters[index] = Literals.toValue(literals.get(index));
+    }
+    responder.beginStatement(template.getStatement(), payload, offset, nextOffset);
+    dispatcher.execute(template, parameters, normalized.getPositionToken());
+  }
+
+  /** Plans {@code template} without parameter values, only to validate it and get its columns. */
+  private void describeColumns(StatementTemplate template, Consumer<ResultColumns> respond) {
+    Statement statement = template.getStatement();
+    AccessControl.checkStatement(statement, state);
+    if (statement instanceof SessionStatement || statement instanceof DdlStatement) {
+      respond.accept(ResultColumns.NONE);
+      return;
+    }
+    Function<Catalog, ResultColumns> describe =
+        catalog ->
+            template.getPlan(catalog, new Object[template.getParameterCount()], state).columns();
+    ResultColumns columns;
+    try {
+      columns = describe.apply(state.getCatalog());
+    } catch (DatabaseException e) {
+      if (!CatalogCache.isStaleCatalogError(e)) {
+        throw e;
+      }
+      state.refreshCatalog(
+          responder.continueWith(catalog -> respond.accept(describe.apply(catalog))));
+      return;
+    }
+    respond.accept(columns);
+  }
+
+  /** Keeps only the text strongly, so that the statement cache bounds the memory of all plans. */
+  private final class Prepared implements PreparedStatement {
+    private final byte[] text;
+    private final @Nullable String database;
+    private final int parameterCount;
+    private WeakReference<StatementTemplate> cachedTemplate;
+
+    Prepared(byte[] text, StatementTemplate template) {
+      this.text = text;
+      this.database = template.getDatabase();
+      this.parameterCount = template.getParameterCount();
+      this.cachedTemplate = new WeakReference<>(template);
+    }
+
+    @Override
+    public int getParameterCount() {
+      return parameterCount;
+    }
+
+    @Override
+    public void execute(@Nullable Object[] parameters) {
+      try {
+        StatementTemplate template = cachedTemplate.get();
+        if (template == null) {
+          template = server.statements.getPreparedTemplate(text, database);
+          cachedTemplate = new WeakReference<>(template);
+        }
+        responder.beginStatement(template.getStatement(), text, 0, text.length);
+        dispatcher.execute(template, parameters, template.getPositionToken());
+      } catch (RuntimeException e) {
+        responder.handleException(e);
+      }
+    }
+  }
+}

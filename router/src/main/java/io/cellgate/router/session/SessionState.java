@@ -1,0 +1,260 @@
+package io.cellgate.router.session;
+
+import io.cellgate.core.position.PositionToken;
+import io.cellgate.core.runtime.Callback;
+import io.cellgate.core.runtime.EventLoop;
+import io.cellgate.core.shard.Cluster;
+import io.cellgate.mysql.MysqlConnection;
+import io.cellgate.mysql.StateChange;
+import io.cellgate.sql.ast.AccessLevel;
+import io.cellgate.sql.ast.Expression;
+import io.cellgate.sql.catalog.Account;
+import io.cellgate.sql.catalog.AutoIncrementAllocator;
+import io.cellgate.sql.catalog.Catalog;
+import io.cellgate.sql.execution.QueryResources;
+import io.cellgate.sql.execution.StatementEnvironment;
+import io.cellgate.sql.expression.SessionValue;
+import io.cellgate.sql.plan.VariableReader;
+import io.cellgate.sql.type.Numbers;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What a connection remembers between statements. */
+final class SessionState implements StatementEnvironment, VariableReader {
+  static final String ROOT_USER = "root";
+
+  final ServerState server;
+  final LoopState loop;
+  final MysqlConnection connection;
+  final UserVariables userVariables;
+  final TransactionState transaction;
+  private SessionSettings settings;
+  private String user = "";
+  private @Nullable String database;
+
+  /** The token: at or above everything that the connection has read, written or been given. */
+  private long position;
+
+  private long reportedPosition;
+
+  /** By variable name, or by "" for the database; null while there are none. */
+  private @Nullable Map<String, StateChange> unreportedChanges;
+
+  private long replicaStatementCount;
+  private long primaryStatementCount;
+  private long lastInsertId;
+  private long rowCount = -1;
+  private long foundRows;
+  private @Nullable LocalDateTime statementTime;
+
+  SessionState(ServerState server, LoopState loop, MysqlConnection connection) {
+    this.server = server;
+    this.loop = loop;
+    this.connection = connection;
+    this.userVariables = new UserVariables(server.memoryBudget);
+    this.settings = server.defaultSettings;
+    this.transaction = new TransactionState(this);
+  }
+
+  /** Restores the defaults. The token stays, so that a pooled connection reads its own writes. */
+  void reset(String newUser) {
+    transaction.end();
+    user = newUser;
+    settings = server.defaultSettings;
+    connection.setIdleTimeout(settings.getIdleTimeout());
+    userVariables.clear();
+    unreportedChanges = null;
+    lastInsertId = 0;
+    recordRowCounts(-1, 0);
+  }
+
+  void beginStatement() {
+    statementTime = null;
+    server.counters.statements.increment();
+  }
+
+  void countStatement(boolean isOnPrimaries) {
+    if (isOnPrimaries) {
+      primaryStatementCount++;
+      server.counters.primaryStatements.increment();
+    } else {
+      replicaStatementCount++;
+      server.counters.replicaStatements.increment();
+    }
+  }
+
+  long getReplicaStatementCount() {
+    return replicaStatementCount;
+  }
+
+  long getPrimaryStatementCount() {
+    return primaryStatementCount;
+  }
+
+  String getUser() {
+    return user;
+  }
+
+  /** Looks the account up each time, so that REVOKE and DROP USER affect open connections. */
+  boolean hasAccess(AccessLevel required) {
+    if (user.equals(ROOT_USER)) {
+      return true;
+    }
+    Account account = getCatalog().findAccount(user);
+    return account != null && account.level().compareTo(required) >= 0;
+  }
+
+  Catalog getCatalog() {
+    return server.catalogs.getCatalog();
+  }
+
+  void refreshCatalog(Callback<Catalog> callback) {
+    server.catalogs.refresh(loop.cluster, loop.loop, callback);
+  }
+
+  @Nullable String getDatabase() {
+    return database;
+  }
+
+  void setDatabase(@Nullable String name) {
+    database = name;
+    addChange("", StateChange.ofDatabase(Objects.requireNonNullElse(name, "")));
+  }
+
+  SessionSettings getSettings() {
+    return settings;
+  }
+
+  void setSettings(SessionSettings newSettings, Set<String> assignedNames) {
+    settings = newSettings;
+    for (String name : assignedNames) {
+      if (settings.isTracked(name)) {
+        addChange(name, StateChange.ofVariable(name, settings.formatValue(name)));
+      }
+    }
+    if (assignedNames.contains(SystemVariables.WAIT_TIMEOUT)) {
+      connection.setIdleTimeout(settings.getIdleTimeout());
+    }
+  }
+
+  long getPosition() {
+    return position;
+  }
+
+  void raisePosition(long newPosition) {
+    position = Math.max(position, newPosition);
+  }
+
+  long decodeToken(String token) {
+    return PositionToken.decode(server.options.clusterId(), token);
+  }
+
+  String encodeToken(long tokenPosition) {
+    return PositionToken.encode(server.options.clusterId(), tokenPosition);
+  }
+
+  List<StateChange> takeStateChanges() {
+    List<StateChange> changes =
+        position == reportedPosition ? List.of() : loop.getTokenChange(position);
+    reportedPosition = position;
+    if (unreportedChanges != null) {
+      changes = Stream.concat(unreportedChanges.values().stream(), changes.stream()).toList();
+      unreportedChanges = null;
+    }
+    return changes;
+  }
+
+  void setLastInsertId(long id) {
+    lastInsertId = id;
+  }
+
+  /** Sets what ROW_COUNT() and FOUND_ROWS() return. */
+  void recordRowCounts(long affectedRowCount, long foundRowCount) {
+    rowCount = affectedRowCount;
+    foundRows = foundRowCount;
+  }
+
+  @Override
+  public @Nullable Object readVariable(Expression variable) {
+    if (variable instanceof Expression.UserVariable(String name)) {
+      return userVariables.getValue(name);
+    }
+    Expression.SystemVariable system = (Expression.SystemVariable) variable;
+    return switch (system.name()) {
+      case SystemVariables.POSITION_TOKEN -> encodeToken(position);
+      case "last_insert_id", "identity" -> getSessionValue(SessionValue.LAST_INSERT_ID);
+      default -> (system.global() ? server.defaultSettings : settings).getValue(system.name());
+    };
+  }
+
+  @Override
+  public @Nullable Object getSessionValue(SessionValue value) {
+    return switch (value) {
+      case NOW -> getStatementTime();
+      case LAST_INSERT_ID -> Numbers.fromUnsignedBits(lastInsertId);
+      case ROW_COUNT -> rowCount;
+      case FOUND_ROWS -> foundRows;
+      case DATABASE -> database;
+      case USER -> user + "@%";
+      case VERSION -> SystemVariables.VERSION;
+      case CONNECTION_ID -> (long) connection.getId();
+    };
+  }
+
+  @Override
+  public Cluster getCluster() {
+    return loop.cluster;
+  }
+
+  @Override
+  public EventLoop getLoop() {
+    return loop.loop;
+  }
+
+  @Override
+  public AutoIncrementAllocator getAllocator() {
+    return server.allocator;
+  }
+
+  @Override
+  public QueryResources getResources() {
+    return server.queryResources;
+  }
+
+  @Override
+  public long getSelectLimit() {
+    return settings.selectLimit;
+  }
+
+  @Override
+  public boolean isReadingPrimaries() {
+    return transaction.readsPrimaries();
+  }
+
+  @Override
+  public boolean isZeroAutoIncrementKept() {
+    return settings.keepsZeroAutoIncrement;
+  }
+
+  private LocalDateTime getStatementTime() {
+    if (statementTime == null) {
+      statementTime = LocalDateTime.now(ZoneOffset.UTC).truncatedTo(ChronoUnit.MICROS);
+    }
+    return statementTime;
+  }
+
+  private void addChange(String key, StateChange change) {
+    if (unreportedChanges == null) {
+      unreportedChanges = new LinkedHashMap<>();
+    }
+    unreportedChanges.put(key, change);
+  }
+}

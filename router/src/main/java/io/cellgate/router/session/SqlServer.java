@@ -1,0 +1,142 @@
+package io.cellgate.router.session;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.cellgate.core.runtime.Callback;
+import io.cellgate.core.runtime.Counters;
+import io.cellgate.mysql.MysqlConnection;
+import io.cellgate.mysql.ProtocolError;
+import io.cellgate.mysql.ServerSettings;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.ServerChannel;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A router's MySQL endpoint. Each connection stays on the event loop that accepted it. */
+public final class SqlServer implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SqlServer.class);
+
+  /** Bounds how long this router honours an account that another router dropped or restricted. */
+  private static final long CATALOG_REFRESH_INTERVAL_NANOS = SECONDS.toNanos(1);
+
+  private final ServerState server;
+  private final ServerSettings settings;
+  private final Map<io.netty.channel.EventLoop, LoopState> loopsByChannelLoop = new HashMap<>();
+
+  /** Starts at random, so that a KILL that reaches another router is unlikely to match there. */
+  private final AtomicInteger lastConnectionId =
+      new AtomicInteger(ThreadLocalRandom.current().nextInt(1 << 30));
+
+  private @Nullable Channel listener;
+  private volatile boolean isClosed;
+
+  public SqlServer(SqlServerOptions options, List<SqlLoop> loops, Counters counters) {
+    server = new ServerState(options, loops, counters);
+    SessionLimits limits = options.limits();
+    settings =
+        new ServerSettings(
+            SystemVariables.VERSION,
+            options.tls(),
+            options.requireTls(),
+            limits.maxPacketBytes(),
+            limits.maxPreparedStatements(),
+            limits.loginTimeout(),
+            limits.writeTimeout(),
+            server.memoryBudget);
+    for (int index = 0; index < loops.size(); index++) {
+      loopsByChannelLoop.put(loops.get(index).channelLoop(), server.loops.get(index));
+    }
+  }
+
+  /**
+   * Blocks until {@code address} is bound, and returns it with its port.
+   *
+   * @param group the group whose loops the constructor was given
+   */
+  public InetSocketAddress listen(
+      EventLoopGroup group,
+      ChannelFactory<? extends ServerChannel> channelFactory,
+      InetSocketAddress address) {
+    Channel channel =
+        new ServerBootstrap()
+            .group(group)
+            .channelFactory(channelFactory)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childHandler(
+                new ChannelInitializer<Channel>() {
+                  @Override
+                  protected void initChannel(Channel clientChannel) {
+                    acceptClient(clientChannel);
+                  }
+                })
+            .bind(address)
+            .syncUninterruptibly()
+            .channel();
+    listener = channel;
+    server.loops.getFirst().loop.execute(this::refreshCatalog);
+    return (InetSocketAddress) channel.localAddress();
+  }
+
+  /** Stops listening and closes every connection. Blocks, so it is not for an event loop. */
+  @Override
+  public void close() {
+    isClosed = true;
+    if (listener != null) {
+      listener.close().syncUninterruptibly();
+    }
+    loopsByChannelLoop.forEach(
+        (channelLoop, loop) -> channelLoop.submit(loop::closeSessions).syncUninterruptibly());
+    if (server.readLog != null) {
+      server.readLog.close();
+    }
+  }
+
+  private void acceptClient(Channel channel) {
+    LoopState loop = requireNonNull(loopsByChannelLoop.get(channel.eventLoop()));
+    int id = lastConnectionId.updateAndGet(lastId -> lastId % Integer.MAX_VALUE + 1);
+    MysqlConnection connection = new MysqlConnection(channel, id, settings);
+    if (server.connectionPermits.tryAcquire()) {
+      server.counters.connections.increment();
+      Session session = new Session(server, loop, connection);
+      loop.sessions.put(id, session);
+      connection.start(session);
+    } else {
+      server.counters.refusedConnections.increment();
+      connection.closeWithError(
+          ProtocolError.TOO_MANY_CONNECTIONS.toException(
+              "Too many connections: the limit is " + server.options.limits().maxConnections()));
+    }
+  }
+
+  private void refreshCatalog() {
+    if (isClosed) {
+      return;
+    }
+    LoopState loop = server.loops.getFirst();
+    Runnable scheduleNext =
+        () -> loop.loop.schedule(CATALOG_REFRESH_INTERVAL_NANOS, this::refreshCatalog);
+    server.catalogs.refreshFromReplicas(
+        loop.cluster,
+        loop.loop,
+        Callback.of(
+            _ -> scheduleNext.run(),
+            error -> {
+              LOGGER.debug("Periodic catalog refresh failed: {}", error.getMessage());
+              scheduleNext.run();
+            }));
+  }
+}

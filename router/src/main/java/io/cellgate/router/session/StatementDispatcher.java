@@ -1,0 +1,233 @@
+package io.cellgate.router.session;
+
+import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.sql.SqlError;
+import io.cellgate.sql.ast.AccessLevel;
+import io.cellgate.sql.ast.DdlStatement;
+import io.cellgate.sql.ast.SessionStatement;
+import io.cellgate.sql.ast.Statement;
+import io.cellgate.sql.catalog.Catalog;
+import io.cellgate.sql.catalog.DdlExecutor;
+import io.cellgate.sql.type.Numbers;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Runs each kind of statement for one connection. */
+final class StatementDispatcher {
+  private final SessionState state;
+  private final TransactionState transaction;
+  private final Responder responder;
+  private final QueryRunner queries;
+  private Cancellable runningDdl = Cancellable.NONE;
+
+  /** Whether LOCK TABLES was accepted, so that UNLOCK TABLES commits. */
+  private boolean isTableLockPending;
+
+  StatementDispatcher(SessionState state, Responder responder) {
+    this.state = state;
+    this.transaction = state.transaction;
+    this.responder = responder;
+    this.queries = new QueryRunner(state, responder);
+  }
+
+  /** {@code hintToken} is the token in the statement's POSITION_TOKEN hint. */
+  void execute(
+      StatementTemplate template, @Nullable Object[] parameters, @Nullable String hintToken) {
+    Statement statement = template.getStatement();
+
+    AccessControl.checkStatement(statement, state);
+    if (hintToken != null) {
+      state.raisePosition(state.decodeToken(hintToken));
+    }
+    switch (statement) {
+      case SessionStatement session -> executeSessionStatement(session, parameters);
+      case DdlStatement ddl -> commitAndRun(() -> executeDdl(ddl, template.getDatabase()));
+      default -> queries.run(template, parameters);
+    }
+  }
+
+  /** Implements KILL QUERY. */
+  void interruptStatement() {
+    runningDdl.cancel();
+    interruptQuery();
+  }
+
+  /** Leaves DDL running, as MySQL does when its client disconnects. */
+  void interruptQuery() {
+    queries.interrupt(ClusterError.INTERRUPTED.toException("Query execution was interrupted"));
+  }
+
+  void resumeOutput() {
+    queries.resumeOutput();
+  }
+
+  void useDatabase(String name) {
+    Consumer<Catalog> select =
+        catalog -> {
+          if (!catalog.hasDatabase(name)) {
+            throw SqlError.UNKNOWN_DATABASE.toException("Unknown database '" + name + "'");
+          }
+          state.setDatabase(name);
+          responder.sendOk();
+        };
+    Catalog cached = state.getCatalog();
+    if (cached.hasDatabase(name)) {
+      select.accept(cached);
+    } else {
+      state.refreshCatalog(responder.continueWith(select));
+    }
+  }
+
+  void killConnection(long id, boolean isQueryOnly) {
+    Predicate<String> isPermitted = getConnectionFilter();
+    Function<LoopState, List<Boolean>> killOnLoop =
+        loop -> {
+          Session target = id == (int) id ? loop.sessions.get((int) id) : null;
+          return target == null ? List.of() : List.of(target.kill(isPermitted, isQueryOnly));
+        };
+    Consumer<List<Boolean>> respond =
+        results -> {
+          if (results.isEmpty()) {
+            throw SessionError.UNKNOWN_CONNECTION.toException(
+                "Unknown thread id: " + id + "; KILL reaches only this router's connections");
+          }
+          if (!results.getFirst()) {
+            throw SessionError.NOT_CONNECTION_OWNER.toException(
+                "You are not owner of thread " + id);
+          }
+          responder.sendOk();
+        };
+    state.server.visitLoops(killOnLoop, state.loop, responder.continueWith(respond));
+  }
+
+  private void executeSessionStatement(SessionStatement statement, @Nullable Object[] parameters) {
+    switch (statement) {
+      case SessionStatement.Begin begin -> beginTransaction(begin);
+      case SessionStatement.Commit _ -> commitAndRun(responder::sendOk);
+      case SessionStatement.Rollback _ -> runAndSendOk(transaction::end);
+      case SessionStatement.Savepoint(String name) ->
+          runAndSendOk(() -> transaction.createSavepoint(name));
+      case SessionStatement.RollbackToSavepoint(String name) ->
+          runAndSendOk(() -> transaction.rollbackToSavepoint(name));
+      case SessionStatement.ReleaseSavepoint(String name) ->
+          runAndSendOk(() -> transaction.releaseSavepoint(name));
+      case SessionStatement.Use(String database) -> useDatabase(database);
+      case SessionStatement.Kill kill -> {
+        Object id = new ConstantEvaluator(state, parameters).evaluate(kill.connectionId());
+        killConnection(id == null ? 0 : Numbers.toSaturatedLong(id), kill.queryOnly());
+      }
+      case SessionStatement.LockTables lock -> lockTables(lock);
+      case SessionStatement.UnlockTables _ -> unlockTables();
+      case SessionStatement.SetVariables set ->
+          new VariableAssignment(state, responder).setVariables(set.settings(), parameters);
+      case SessionStatement.SetTransaction set ->
+          new VariableAssignment(state, responder).setTransaction(set);
+      case SessionStatement.ShowVariables show ->
+          queries.run(StatusQueries.showVariables(show, state), parameters);
+      case SessionStatement.ShowStatus show ->
+          queries.run(StatusQueries.showStatus(show, state), parameters);
+      case SessionStatement.ShowWarnings _ ->
+          queries.run(StatusQueries.showWarnings(responder.getLastError()), parameters);
+      case SessionStatement.ShowProcessList(boolean isFull) -> showProcessList(isFull, parameters);
+      case SessionStatement.ShowCut _ -> showCut(parameters);
+    }
+  }
+
+  private void beginTransaction(SessionStatement.Begin begin) {
+    if (begin.consistentSnapshot() && Boolean.FALSE.equals(begin.readOnly())) {
+      throw SqlError.unsupported("READ WRITE with CONSISTENT SNAPSHOT, which runs on replicas");
+    }
+    if (transaction.isLost()) {
+      transaction.end();
+    }
+    commitAndRun(() -> {
+      if (begin.consistentSnapshot()) {
+        transaction.beginLongSnapshot(responder.continueWith(_ -> responder.sendOk()));
+      } else {
+        runAndSendOk(() -> transaction.begin(begin.readOnly()));
+      }
+    });
+  }
+
+  private void executeDdl(DdlStatement statement, @Nullable String database) {
+    if (transaction.isReadOnly()) {
+      throw TransactionState.createReadOnlyError();
+    }
+    Consumer<Long> respond =
+        position -> {
+          state.raisePosition(position);
+          if (statement instanceof DdlStatement.DropDatabase drop
+              && drop.name().equals(state.getDatabase())) {
+            state.setDatabase(null);
+          }
+          responder.sendOk();
+        };
+    runningDdl =
+        new DdlExecutor(state.loop.cluster, state.loop.loop, state.server.catalogs)
+            .execute(statement, database, state.getUser(), responder.continueWith(respond));
+  }
+
+  /** A dump file locks each table only to load it faster. Other callers need real exclusion. */
+  private void lockTables(SessionStatement.LockTables lock) {
+    if (!lock.write() || !state.getSettings().isRestoringDump()) {
+      throw SqlError.unsupported(
+          "LOCK TABLES; use SELECT ... FOR UPDATE, or dump with --single-transaction");
+    }
+    isTableLockPending = true;
+    commitAndRun(responder::sendOk);
+  }
+
+  private void unlockTables() {
+    if (isTableLockPending) {
+      isTableLockPending = false;
+      commitAndRun(responder::sendOk);
+    } else {
+      responder.sendOk();
+    }
+  }
+
+  private void showProcessList(boolean isFull, @Nullable Object[] parameters) {
+    Predicate<String> isVisible = getConnectionFilter();
+    Function<LoopState, List<ConnectionStatus>> listOnLoop =
+        loop ->
+            loop.sessions.values().stream()
+                .map(Session::getStatus)
+                .filter(status -> isVisible.test(status.user()))
+                .toList();
+    state.server.visitLoops(
+        listOnLoop,
+        state.loop,
+        responder.continueWith(
+            rows -> queries.run(StatusQueries.showProcessList(rows, isFull), parameters)));
+  }
+
+  private void showCut(@Nullable Object[] parameters) {
+    long snapshot = transaction.getSnapshotPosition();
+    long position = snapshot > 0 ? snapshot : state.loop.cluster.chooseCut(state.getPosition());
+    Consumer<List<Long>> respond =
+        logIndexes -> {
+          state.raisePosition(position);
+          queries.run(
+              StatusQueries.showCut(position, state.encodeToken(position), logIndexes), parameters);
+        };
+    state.loop.cluster.getLogIndexes(position, responder.continueWith(respond));
+  }
+
+  /** Returns a test, by user name, for the connections that this one may see and kill. */
+  private Predicate<String> getConnectionFilter() {
+    return state.hasAccess(AccessLevel.ADMIN) ? _ -> true : state.getUser()::equals;
+  }
+
+  private void commitAndRun(Runnable next) {
+    transaction.commit(responder.continueWith(_ -> next.run()));
+  }
+
+  private void runAndSendOk(Runnable action) {
+    action.run();
+    responder.sendOk();
+  }
+}

@@ -1,0 +1,146 @@
+package io.cellgate.router.session;
+
+import io.cellgate.core.error.DatabaseException;
+import io.cellgate.sql.ast.Expression;
+import io.cellgate.sql.ast.Literal;
+import io.cellgate.sql.ast.Select;
+import io.cellgate.sql.ast.SessionStatement;
+import io.cellgate.sql.ast.TableSource;
+import io.cellgate.sql.ast.TableSource.InlineColumn;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Builds the results of the SHOW statements that describe sessions and the router. */
+final class StatusQueries {
+  private static final List<InlineColumn> VARIABLE_COLUMNS =
+      List.of(createTextColumn("Variable_name"), createTextColumn("Value"));
+
+  private StatusQueries() {}
+
+  static Select showVariables(SessionStatement.ShowVariables show, SessionState state) {
+    SessionSettings settings = show.global() ? state.server.defaultSettings : state.getSettings();
+    Map<String, Object> values = new TreeMap<>();
+    for (String name : settings.getVariables().getNames()) {
+      values.put(name, settings.formatValue(name));
+    }
+    values.put(SystemVariables.POSITION_TOKEN, state.encodeToken(state.getPosition()));
+    return selectVariables(values, show.where());
+  }
+
+  static Select showStatus(SessionStatement.ShowStatus show, SessionState state) {
+    ServerState server = state.server;
+    Map<String, Object> values = new TreeMap<>(server.counters.getValues());
+    values.put("Connections", server.counters.connections.sum());
+    values.put("Questions", server.counters.statements.sum());
+    if (!show.global()) {
+      values.put("Primary_statements", state.getPrimaryStatementCount());
+      values.put("Replica_statements", state.getReplicaStatementCount());
+    }
+    values.put("Ssl_cipher", state.connection.getTlsCipher());
+    values.put("Threads_connected", server.getConnectionCount());
+    values.put("Uptime", server.getUptimeSeconds());
+    return selectVariables(values, show.where());
+  }
+
+  /** What MySQL would warn about is an error here, so this lists at most the last error. */
+  static Select showWarnings(@Nullable DatabaseException error) {
+    return selectRows(
+        List.of(
+            createTextColumn("Level"), createIntegerColumn("Code"), createTextColumn("Message")),
+        error == null
+            ? List.of()
+            : List.of(createRow("Error", (long) error.getCode(), error.getMessage())),
+        null);
+  }
+
+  static Select showProcessList(List<ConnectionStatus> connections, boolean isFull) {
+    int maxTextLength = isFull ? Integer.MAX_VALUE : 100;
+    List<InlineColumn> columns =
+        List.of(
+            createIntegerColumn("Id"),
+            createTextColumn("User"),
+            createTextColumn("Host"),
+            createTextColumn("db"),
+            createTextColumn("Command"),
+            createIntegerColumn("Time"),
+            createTextColumn("State"),
+            createTextColumn("Info"));
+    List<List<Literal>> rows = new ArrayList<>();
+    for (ConnectionStatus status : connections) {
+      String text = status.statementText();
+      rows.add(
+          createRow(
+              status.id(),
+              status.user(),
+              status.host(),
+              status.database(),
+              text == null ? "Sleep" : "Query",
+              status.seconds(),
+              status.isInTransaction() ? "in transaction" : "",
+              text == null ? null : text.substring(0, Math.min(text.length(), maxTextLength))));
+    }
+    return selectRows(columns, rows, null);
+  }
+
+  static Select showCut(long position, String token, List<Long> logIndexes) {
+    List<InlineColumn> columns =
+        List.of(
+            createIntegerColumn("shard"),
+            createIntegerColumn("log_index"),
+            createIntegerColumn("position"),
+            createTextColumn(SystemVariables.POSITION_TOKEN));
+    List<List<Literal>> rows =
+        IntStream.range(0, logIndexes.size())
+            .mapToObj(shard -> createRow((long) shard, logIndexes.get(shard), position, token))
+            .toList();
+    return selectRows(columns, rows, null);
+  }
+
+  private static Select selectVariables(Map<String, Object> values, @Nullable Expression where) {
+    List<List<Literal>> rows = new ArrayList<>();
+    values.forEach((name, value) -> rows.add(createRow(name, value.toString())));
+    return selectRows(VARIABLE_COLUMNS, rows, where);
+  }
+
+  private static Select selectRows(
+      List<InlineColumn> columns, List<List<Literal>> rows, @Nullable Expression where) {
+    return new Select(
+        false,
+        List.of(new Select.AllColumns(null)),
+        new TableSource.Inline("status", columns, rows),
+        where,
+        List.of(),
+        null,
+        List.of(),
+        // An explicit limit, because sql_select_limit does not apply to SHOW.
+        Literal.ofLong(rows.size()),
+        null,
+        Select.Lock.NONE,
+        0);
+  }
+
+  private static List<Literal> createRow(@Nullable Object... values) {
+    List<Literal> row = new ArrayList<>();
+    for (Object value : values) {
+      row.add(
+          switch (value) {
+            case null -> Literal.NULL;
+            case Long number -> Literal.ofLong(number);
+            default -> Literal.ofString(value.toString());
+          });
+    }
+    return row;
+  }
+
+  private static InlineColumn createTextColumn(String name) {
+    return new InlineColumn(name, false);
+  }
+
+  private static InlineColumn createIntegerColumn(String name) {
+    return new InlineColumn(name, true);
+  }
+}

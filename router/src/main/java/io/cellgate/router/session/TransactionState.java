@@ -1,0 +1,325 @@
+package io.cellgate.router.session;
+
+import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.runtime.Callback;
+import io.cellgate.core.shard.Cluster;
+import io.cellgate.core.shard.ShardSession;
+import io.cellgate.core.shard.Transaction;
+import io.cellgate.mysql.StatusFlags;
+import io.cellgate.sql.ast.AccessLevel;
+import io.cellgate.sql.catalog.Catalog;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The transaction of one connection, and the {@link ShardSession} on which its statements run. That
+ * session opens with the first statement that reads a table; under autocommit it ends with it.
+ */
+final class TransactionState {
+  private enum Kind {
+    /** No transaction is open. */
+    AUTOCOMMIT,
+    READ_WRITE,
+    READ_ONLY,
+    LONG_SNAPSHOT
+  }
+
+  private final SessionState state;
+  private final Savepoints savepoints = new Savepoints();
+  private Kind kind = Kind.AUTOCOMMIT;
+  private @Nullable Semaphore heldPermits;
+
+  /** From SET TRANSACTION, for the next transaction only. */
+  private @Nullable Boolean isNextReadOnly;
+
+  private @Nullable ShardSession session;
+
+  /** The same object as {@link #session} if that runs on primaries, else null. */
+  private @Nullable Transaction transaction;
+
+  /** The minimum position with which {@link #session} was opened. */
+  private long minPosition;
+
+  /** Whether the client has seen a result of {@link #session}, which then cannot be replaced. */
+  private boolean isPinned;
+
+  private int statementSavepoint;
+
+  /** The error that ended a pinned session, while the client may not know that it ended. */
+  private @Nullable DatabaseException lossCause;
+
+  TransactionState(SessionState state) {
+    this.state = state;
+  }
+
+  static DatabaseException createReadOnlyError() {
+    return ClusterError.READ_ONLY_TRANSACTION.toException(
+        "Cannot execute statement in a READ ONLY transaction");
+  }
+
+  boolean isOpen() {
+    return kind != Kind.AUTOCOMMIT;
+  }
+
+  /** Returns whether the open transaction's statements run at a cut that is already chosen. */
+  boolean hasFixedCut() {
+    return isPinned && transaction == null;
+  }
+
+  /** Returns the position of the open transaction's snapshot, or 0 if it has none yet. */
+  long getSnapshotPosition() {
+    return session == null ? 0 : session.getPosition();
+  }
+
+  int getStatusFlags() {
+    return switch (kind) {
+      case AUTOCOMMIT -> 0;
+      case READ_WRITE -> StatusFlags.IN_TRANSACTION;
+      case READ_ONLY, LONG_SNAPSHOT ->
+          StatusFlags.IN_TRANSACTION | StatusFlags.IN_READ_ONLY_TRANSACTION;
+    };
+  }
+
+  void setNextReadOnly(@Nullable Boolean isReadOnly) {
+    isNextReadOnly = isReadOnly;
+  }
+
+  /** Returns whether the open transaction, or else the next one, refuses writes. */
+  boolean isReadOnly() {
+    if (isOpen()) {
+      return kind != Kind.READ_WRITE;
+    }
+    return isNextReadOnly == null ? state.getSettings().isReadOnly : isNextReadOnly;
+  }
+
+  /** Returns whether a SELECT would now run on primaries. */
+  boolean readsPrimaries() {
+    if (session != null) {
+      return transaction != null;
+    }
+    SessionSettings settings = state.getSettings();
+    return settings.readsPrimaries || ((isOpen() || !settings.isAutocommit) && !isReadOnly());
+  }
+
+  /** Opens a transaction. {@code isReadOnly} is null if the statement names no access mode. */
+  void begin(@Nullable Boolean isReadOnly) {
+    if ((isReadOnly == null ? isReadOnly() : isReadOnly)
+        || !state.hasAccess(AccessLevel.READ_WRITE)) {
+      kind = Kind.READ_ONLY;
+    } else {
+      acquirePermit(state.server.transactionPermits, "open read-write transactions");
+      kind = Kind.READ_WRITE;
+    }
+  }
+
+  void beginLongSnapshot(Callback<Long> callback) {
+    acquirePermit(state.server.longSnapshotPermits, "long snapshots");
+    kind = Kind.LONG_SNAPSHOT;
+    minPosition = Math.max(state.getPosition(), state.getCatalog().getPosition());
+    Consumer<ShardSession> onOpen =
+        snapshot -> {
+          attachSession(snapshot);
+          isPinned = true;
+          state.raisePosition(snapshot.getPosition());
+          if (state.connection.isClosed()) {
+            end();
+          }
+          callback.onSuccess(state.getPosition());
+        };
+    state.loop.cluster.openLongSnapshot(
+        minPosition,
+        state.getSettings().maxStalenessNanos,
+        Callback.of(onOpen, error -> endWithError(error, callback)));
+  }
+
+  /** Returns the session for a statement that was planned with {@code catalog}. */
+  ShardSession beginStatement(boolean writes, Catalog catalog) {
+    joinTransaction();
+    if (writes && isReadOnly()) {
+      throw createReadOnlyError();
+    }
+    ShardSession current = session == null ? openSession(writes, catalog) : session;
+    if (state.getPosition() > Math.max(minPosition, current.getPosition())) {
+      throw ClusterError.NOT_FRESH.toException(
+          "position_token is newer than this transaction's snapshot; start a new transaction");
+    }
+    state.countStatement(transaction != null);
+    if (transaction != null) {
+      statementSavepoint = transaction.createSavepoint();
+    }
+    return current;
+  }
+
+  /** Returns whether the statement that has begun must commit its own session. */
+  boolean isCommittedByStatement() {
+    return transaction != null && !isOpen();
+  }
+
+  void finishStatement() {
+    state.raisePosition(getSnapshotPosition());
+    if (isOpen()) {
+      isPinned = session != null;
+    } else {
+      end();
+    }
+  }
+
+  /**
+   * Undoes the statement that has begun. Returns true if it can run again as if for the first time,
+   * in which case the caller does that or calls {@link #reportFailure}.
+   *
+   * @param isClosed whether {@link #interruptStatement} closed the session
+   */
+  boolean failStatement(DatabaseException error, boolean hasSentRows, boolean isClosed) {
+    state.raisePosition(getSnapshotPosition());
+    if (!isOpen() || !(isPinned || hasSentRows)) {
+      closeSession();
+      return !hasSentRows;
+    }
+    if (isClosed || (transaction != null && !transaction.isActive())) {
+      closeSession();
+      lossCause = error;
+    } else {
+      isPinned = true;
+      if (transaction != null) {
+        transaction.rollbackTo(statementSavepoint);
+      }
+    }
+    return false;
+  }
+
+  /** Notes that the client receives {@code error}. As in MySQL, 1213 ends the transaction. */
+  void reportFailure(DatabaseException error) {
+    if (!isOpen() || error.hasCode(ClusterError.CONFLICT)) {
+      end();
+    }
+  }
+
+  boolean isLost() {
+    return lossCause != null;
+  }
+
+  /** Fails the operation that is waiting in the session, and with it the transaction. */
+  void interruptStatement() {
+    if (session != null) {
+      session.close();
+    }
+  }
+
+  void commit(Callback<Long> callback) {
+    checkNotLost();
+    if (kind == Kind.READ_WRITE && transaction != null) {
+      Consumer<Long> onCommit =
+          position -> {
+            state.raisePosition(position);
+            end();
+            callback.onSuccess(position);
+          };
+      transaction.commit(Callback.of(onCommit, error -> endWithError(error, callback)));
+      return;
+    }
+    if (isOpen()) {
+      end();
+    }
+    callback.onSuccess(state.getPosition());
+  }
+
+  /** Ends the transaction, and rolls back what is not committed. Idempotent. */
+  void end() {
+    kind = Kind.AUTOCOMMIT;
+    isNextReadOnly = null;
+    lossCause = null;
+    savepoints.clear();
+    if (heldPermits != null) {
+      heldPermits.release();
+      heldPermits = null;
+    }
+    closeSession();
+  }
+
+  void createSavepoint(String name) {
+    joinTransaction();
+    if (isOpen()) {
+      savepoints.add(name, transaction == null ? Savepoints.START : transaction.createSavepoint());
+    }
+  }
+
+  void rollbackToSavepoint(String name) {
+    checkNotLost();
+    int id = savepoints.removeAfter(name);
+    if (transaction != null) {
+      transaction.rollbackTo(id == Savepoints.START ? savepoints.getStartId() : id);
+    }
+  }
+
+  void releaseSavepoint(String name) {
+    checkNotLost();
+    savepoints.removeFrom(name);
+  }
+
+  private void joinTransaction() {
+    checkNotLost();
+    if (!isOpen() && !state.getSettings().isAutocommit) {
+      begin(null);
+    }
+  }
+
+  /** Without this error, a client that retried one statement would commit half a transaction. */
+  private void checkNotLost() {
+    DatabaseException cause = lossCause;
+    if (cause != null) {
+      end();
+      throw ClusterError.CONFLICT.toException(
+          "Transaction was rolled back by an earlier error (%d: %s); restart it"
+              .formatted(cause.getCode(), cause.getMessage()));
+    }
+  }
+
+  private ShardSession openSession(boolean writes, Catalog catalog) {
+    SessionSettings settings = state.getSettings();
+    Cluster cluster = state.loop.cluster;
+    minPosition = Math.max(state.getPosition(), catalog.getPosition());
+    if (writes || readsPrimaries()) {
+      transaction = cluster.beginTransaction(minPosition, settings.lockWaitTimeoutNanos);
+      savepoints.setStartId(transaction.createSavepoint());
+      return attachSession(transaction);
+    }
+    return attachSession(cluster.openCut(minPosition, settings.maxStalenessNanos));
+  }
+
+  private ShardSession attachSession(ShardSession opened) {
+    session = opened;
+    ReadLog readLog = state.server.readLog;
+    if (readLog != null) {
+      int connectionId = state.connection.getId();
+      opened.setReadListener(
+          (shard, copyId, position) -> readLog.recordRead(connectionId, position, shard, copyId));
+    }
+    return opened;
+  }
+
+  private void closeSession() {
+    ShardSession closing = session;
+    session = null;
+    transaction = null;
+    isPinned = false;
+    if (closing != null) {
+      closing.close();
+    }
+  }
+
+  private void endWithError(DatabaseException error, Callback<Long> callback) {
+    end();
+    callback.onFailure(error);
+  }
+
+  private void acquirePermit(Semaphore permits, String resourceName) {
+    if (!permits.tryAcquire()) {
+      throw ClusterError.OVERLOADED.toException(
+          "Router is overloaded: it has reached its limit of " + resourceName);
+    }
+    heldPermits = permits;
+  }
+}

@@ -1,0 +1,195 @@
+package io.cellgate.router.session;
+
+import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.runtime.Callback;
+import io.cellgate.core.runtime.EventLoop;
+import io.cellgate.core.shard.Cluster;
+import io.cellgate.core.shard.Page;
+import io.cellgate.core.shard.ShardRequest;
+import io.cellgate.core.shard.ShardSession;
+import io.cellgate.core.shard.Transaction;
+import io.cellgate.sql.program.ProgramDecoder;
+import io.cellgate.sql.testing.MemoryCluster;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** A {@link MemoryCluster} that records the sessions of client statements and injects failures. */
+final class ObservedCluster implements Cluster {
+  enum Kind {
+    CUT,
+    LONG_SNAPSHOT,
+    TRANSACTION
+  }
+
+  /** {@code limitNanos} is the staleness bound, or the lock wait timeout of a transaction. */
+  record Opening(Kind kind, long minPosition, long limitNanos) {}
+
+  /** The sessions that ran a statement's program, and all long snapshots, oldest first. */
+  final List<Opening> openings = new CopyOnWriteArrayList<>();
+
+  final AtomicInteger openSessionCount = new AtomicInteger();
+  final AtomicInteger batchCount = new AtomicInteger();
+
+  /** Each fails one batch, and rolls its transaction back. */
+  final Queue<ClusterError> failures = new ConcurrentLinkedQueue<>();
+
+  /** While true, a batch waits until its session is closed, as if for a lock. */
+  volatile boolean blocksBatches;
+
+  private final MemoryCluster cluster;
+
+  ObservedCluster(EventLoop loop) {
+    cluster = new MemoryCluster(3, new ProgramDecoder(), loop::execute);
+  }
+
+  List<Kind> takeOpenedKinds() {
+    List<Kind> kinds = openings.stream().map(Opening::kind).toList();
+    openings.clear();
+    return kinds;
+  }
+
+  @Override
+  public int getShardCount() {
+    return cluster.getShardCount();
+  }
+
+  @Override
+  public ShardSession openCut(long minPosition, long maxStalenessNanos) {
+    return new ObservedSession(
+        cluster.openCut(minPosition, maxStalenessNanos),
+        new Opening(Kind.CUT, minPosition, maxStalenessNanos));
+  }
+
+  @Override
+  public void openLongSnapshot(
+      long minPosition, long maxStalenessNanos, Callback<ShardSession> callback) {
+    Opening opening = new Opening(Kind.LONG_SNAPSHOT, minPosition, maxStalenessNanos);
+    cluster.openLongSnapshot(
+        minPosition,
+        maxStalenessNanos,
+        Callback.of(
+            session -> callback.onSuccess(new ObservedSession(session, opening)),
+            callback::onFailure));
+  }
+
+  @Override
+  public Transaction beginTransaction(long minPosition, long lockWaitTimeoutNanos) {
+    return new ObservedSession(
+        cluster.beginTransaction(minPosition, lockWaitTimeoutNanos),
+        new Opening(Kind.TRANSACTION, minPosition, lockWaitTimeoutNanos));
+  }
+
+  @Override
+  public long chooseCut(long minPosition) {
+    return cluster.chooseCut(minPosition);
+  }
+
+  @Override
+  public void getLogIndexes(long position, Callback<List<Long>> callback) {
+    cluster.getLogIndexes(position, callback);
+  }
+
+  @Override
+  public String findCopyId(int shard, boolean primary) {
+    return cluster.findCopyId(shard, primary);
+  }
+
+  private final class ObservedSession implements Transaction {
+    private final Transaction session;
+    private final Opening opening;
+    private boolean isRecorded;
+    private Callback<List<Page>> blockedBatch;
+    private ReadListener readListener = (_, _, _) -> {};
+
+    ObservedSession(ShardSession session, Opening opening) {
+      this.session = (Transaction) session;
+      this.opening = opening;
+    }
+
+    @Override
+    public void execute(List<ShardRequest> requests, Callback<List<Page>> callback) {
+      if (admitBatch(requests, callback)) {
+        session.execute(requests, callback);
+      }
+    }
+
+    @Override
+    public void executeAndCommit(List<ShardRequest> requests, Callback<List<Page>> callback) {
+      if (admitBatch(requests, callback)) {
+        session.executeAndCommit(requests, callback);
+      }
+    }
+
+    @Override
+    public void commit(Callback<Long> callback) {
+      session.commit(callback);
+    }
+
+    @Override
+    public int createSavepoint() {
+      return session.createSavepoint();
+    }
+
+    @Override
+    public void rollbackTo(int savepoint) {
+      session.rollbackTo(savepoint);
+    }
+
+    @Override
+    public boolean isActive() {
+      return session.isActive();
+    }
+
+    @Override
+    public long getPosition() {
+      return session.getPosition();
+    }
+
+    @Override
+    public void setReadListener(ReadListener listener) {
+      readListener = listener;
+    }
+
+    @Override
+    public void close() {
+      session.close();
+      if (isRecorded) {
+        isRecorded = false;
+        openSessionCount.decrementAndGet();
+      }
+      Callback<List<Page>> interrupted = blockedBatch;
+      blockedBatch = null;
+      if (interrupted != null) {
+        interrupted.onFailure(ClusterError.INTERRUPTED.toException("closed"));
+      }
+    }
+
+    private boolean admitBatch(List<ShardRequest> requests, Callback<List<Page>> callback) {
+      boolean isCatalogProgram = requests.getFirst().program()[0] == 0;
+      if (isCatalogProgram) {
+        return true;
+      }
+      if (!isRecorded) {
+        isRecorded = true;
+        openings.add(opening);
+        openSessionCount.incrementAndGet();
+      }
+      boolean isBlocked = blocksBatches;
+      batchCount.incrementAndGet();
+      ClusterError failure = failures.poll();
+      if (failure != null) {
+        if (opening.kind() == Kind.TRANSACTION) {
+          session.close();
+        }
+        callback.onFailure(failure.toException("injected"));
+        return false;
+      }
+      blockedBatch = isBlocked ? callback : null;
+      requests.forEach(request -> readListener.onRead(request.shard(), "copy", chooseCut(0)));
+      return !isBlocked;
+    }
+  }
+}

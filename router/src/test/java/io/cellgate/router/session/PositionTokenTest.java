@@ -1,0 +1,123 @@
+package io.cellgate.router.session;
+
+import static io.cellgate.router.session.Sql.assertFails;
+import static io.cellgate.router.session.Sql.execute;
+import static io.cellgate.router.session.Sql.queryRow;
+import static io.cellgate.router.session.Sql.queryRows;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.mysql.cj.jdbc.JdbcConnection;
+import io.cellgate.core.position.PositionToken;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PositionTokenTest extends SessionFixture {
+  private static final String TOKEN = "SELECT @@position_token";
+
+  @Test
+  void connectionReadsAtOrAboveItsOwnWrites() throws SQLException {
+    long before = getPosition(connection);
+    execute(connection, "BEGIN", INCREMENT, "COMMIT");
+    long written = getPosition(connection);
+    execute(connection, TOTAL);
+    assertThat(written).isGreaterThan(before);
+    assertThat(cluster.openings.getLast().minPosition()).isEqualTo(written);
+  }
+
+  @Test
+  void readRaisesToken() throws SQLException {
+    Connection reader = server.connect();
+    execute(reader, TOTAL);
+    assertThat(getPosition(reader)).isEqualTo(getPosition(connection));
+  }
+
+  @Test
+  void setAndHintPassTokenToCluster() throws SQLException {
+    execute(connection, "SET position_token = '" + encode(1000) + "'", TOTAL);
+    for (long position = 2000; position < 2003; position++) {
+      execute(connection, "SELECT /*+ POSITION_TOKEN('" + encode(position) + "') */ id FROM stock");
+    }
+    assertThat(cluster.openings.stream().map(ObservedCluster.Opening::minPosition))
+        .containsExactly(1000L, 2000L, 2001L, 2002L);
+  }
+
+  @Test
+  void olderTokenAndResetNeverLowerToken() throws SQLException {
+    long position = getPosition(connection);
+    execute(connection, "SET position_token = '" + encode(1) + "'");
+    connection.unwrap(JdbcConnection.class).resetServerState();
+    assertThat(getPosition(connection)).isEqualTo(position);
+  }
+
+  @Test
+  void invalidTokensAreRefused() {
+    for (String token : List.of("", "garbage", PositionToken.encode(7, 1), encode(1) + "A")) {
+      assertFails(connection, "SET position_token = '" + token + "'", 9005);
+      assertFails(connection, "SELECT /*+ POSITION_TOKEN('" + token + "') */ id FROM stock", 9005);
+    }
+  }
+
+  @Test
+  void tokenNewerThanOpenTransactionIsRefused() throws SQLException {
+    Connection writer = server.connect();
+    execute(connection, "START TRANSACTION READ ONLY", TOTAL);
+    execute(writer, INCREMENT);
+    execute(connection, "SET position_token = '" + queryRow(writer, TOKEN) + "'");
+    assertFails(connection, TOTAL, 9001);
+    execute(connection, "START TRANSACTION READ ONLY");
+    assertThat(queryRow(connection, TOTAL)).isEqualTo("61");
+  }
+
+  @Test
+  void tokenIsSentAsSessionState() throws SQLException {
+    Connection tracking = server.connectWithOptions("mysql", "trackSessionState=true");
+    List<List<String>> changes = new ArrayList<>();
+    tracking
+        .unwrap(JdbcConnection.class)
+        .getServerSessionStateController()
+        .addSessionStateChangesListener(
+            state -> state.getSessionStateChangesList().forEach(c -> changes.add(c.getValues())));
+    for (String statement : List.of(TOTAL, INCREMENT)) {
+      changes.clear();
+      execute(tracking, statement);
+      assertThat(List.copyOf(changes))
+          .containsExactly(List.of("position_token", queryRow(tracking, TOKEN)));
+    }
+  }
+
+  @Test
+  void showCutReportsCutOfOpenTransaction() throws SQLException {
+    execute(connection, "START TRANSACTION READ ONLY", TOTAL);
+    long position = getPosition(connection);
+    execute(server.connect(), INCREMENT);
+    assertThat(queryRows(connection, "SHOW CUT"))
+        .hasSize(3)
+        .endsWith("2|%d|%d|%s".formatted(position, position, encode(position)));
+  }
+
+  @Test
+  void readLogRecordsPositionAndCopy(@TempDir Path directory) throws SQLException {
+    Path file = directory.resolve("reads.log");
+    Connection logged = server.connect(server.startRouter(SessionLimits.DEFAULT, file));
+    execute(logged, "SELECT quantity FROM stock WHERE id = 1");
+    String expected =
+        "\t%s\t%d\t\\d\tcopy\n"
+            .formatted(queryRow(logged, "SELECT CONNECTION_ID()"), getPosition(logged));
+    TestServer.waitUntil(() ->
+        org.assertj.core.util.Files.contentOf(file.toFile(), UTF_8).matches("(?s)#.*" + expected));
+  }
+
+  private static long getPosition(Connection connection) throws SQLException {
+    return PositionToken.decode(TestServer.CLUSTER_ID, queryRow(connection, TOKEN));
+  }
+
+  private static String encode(long position) {
+    return PositionToken.encode(TestServer.CLUSTER_ID, position);
+  }
+}

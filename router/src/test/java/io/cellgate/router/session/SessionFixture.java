@@ -1,0 +1,55 @@
+package io.cellgate.router.session;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+
+/** Gives each test a server, a table {@code stock} with ids 1 to 3, and a root connection. */
+abstract class SessionFixture {
+  static final String TOTAL = "SELECT SUM(quantity) FROM stock";
+  static final String INCREMENT = "UPDATE stock SET quantity = quantity + 1 WHERE id = 1";
+
+  TestServer server;
+  ObservedCluster cluster;
+  Connection connection;
+
+  @BeforeEach
+  void startServer() throws SQLException {
+    server = new TestServer();
+    cluster = server.cluster;
+    connection = server.connect();
+    Sql.execute(
+        connection,
+        "CREATE TABLE stock (id INT PRIMARY KEY, quantity INT NOT NULL)",
+        "INSERT INTO stock VALUES (1, 10), (2, 20), (3, 30)");
+    cluster.openings.clear();
+  }
+
+  @AfterEach
+  void stopServer() throws SQLException {
+    server.close();
+  }
+
+  /** Starts {@code statement} and returns, once it waits in the cluster, its future error code. */
+  CompletableFuture<Integer> startBlockedStatement(Connection blocked, String statement) {
+    int batchCount = cluster.batchCount.get();
+    cluster.blocksBatches = true;
+    Supplier<Integer> run =
+        () -> {
+          try {
+            Sql.execute(blocked, statement);
+            return 0;
+          } catch (SQLException e) {
+            return e.getErrorCode();
+          }
+        };
+    CompletableFuture<Integer> errorCode =
+        CompletableFuture.supplyAsync(run, Thread.ofPlatform()::start);
+    TestServer.waitUntil(() -> cluster.batchCount.get() > batchCount);
+    cluster.blocksBatches = false;
+    return errorCode;
+  }
+}

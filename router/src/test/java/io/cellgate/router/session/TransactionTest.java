@@ -1,0 +1,161 @@
+package io.cellgate.router.session;
+
+import static io.cellgate.router.session.ObservedCluster.Kind.CUT;
+import static io.cellgate.router.session.ObservedCluster.Kind.LONG_SNAPSHOT;
+import static io.cellgate.router.session.ObservedCluster.Kind.TRANSACTION;
+import static io.cellgate.router.session.Sql.assertFails;
+import static io.cellgate.router.session.Sql.execute;
+import static io.cellgate.router.session.Sql.queryRow;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellgate.core.error.ClusterError;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class TransactionTest extends SessionFixture {
+  @Test
+  void autocommitReadsFollowReadMode() throws SQLException {
+    execute(connection, TOTAL, TOTAL, "SET read_mode = 'primary'", TOTAL);
+    execute(connection, "SET read_mode = DEFAULT", TOTAL + " FOR UPDATE", TOTAL);
+    assertThat(cluster.takeOpenedKinds()).containsExactly(CUT, CUT, TRANSACTION, TRANSACTION, CUT);
+  }
+
+  @Test
+  void replicaTransactionKeepsOneCutAndRefusesWrites() throws SQLException {
+    execute(connection, "START TRANSACTION READ ONLY", TOTAL);
+    execute(server.connect(), INCREMENT);
+    assertFails(connection, INCREMENT, 1792);
+    assertFails(connection, TOTAL + " FOR UPDATE", 1792);
+    assertThat(queryRow(connection, TOTAL)).isEqualTo("60");
+    execute(connection, "COMMIT");
+    assertThat(queryRow(connection, TOTAL)).isEqualTo("61");
+    assertThat(cluster.takeOpenedKinds()).containsExactly(CUT, TRANSACTION, CUT);
+  }
+
+  @Test
+  void refusedStatementDoesNotMoveReplicaTransactionToAnotherCut() throws SQLException {
+    execute(connection, "START TRANSACTION READ ONLY", TOTAL);
+    execute(server.connect(), INCREMENT);
+    cluster.failures.add(ClusterError.NOT_FRESH);
+    assertFails(connection, TOTAL, 9001);
+    assertThat(queryRow(connection, TOTAL)).isEqualTo("60");
+  }
+
+  @Test
+  void jdbcReadOnlyFlagSelectsReplicas() throws SQLException {
+    connection.setAutoCommit(false);
+    for (boolean isReadOnly : List.of(true, false)) {
+      connection.setReadOnly(isReadOnly);
+      execute(connection, TOTAL, TOTAL);
+      connection.commit();
+    }
+    assertThat(cluster.takeOpenedKinds()).containsExactly(CUT, TRANSACTION);
+  }
+
+  @Test
+  void setTransactionAppliesToNextTransactionOnly() throws SQLException {
+    execute(connection, "SET TRANSACTION READ ONLY", "BEGIN", TOTAL);
+    assertFails(connection, "SET TRANSACTION READ WRITE", 1568);
+    execute(connection, "BEGIN", TOTAL);
+    assertThat(cluster.takeOpenedKinds()).containsExactly(CUT, TRANSACTION);
+  }
+
+  @Test
+  void longSnapshotIsTakenAtItsStart() throws SQLException {
+    execute(connection, "START TRANSACTION /*!40100 WITH CONSISTENT SNAPSHOT */");
+    execute(server.connect(), INCREMENT);
+    execute(connection, "UNLOCK TABLES", "SAVEPOINT sp", TOTAL, "ROLLBACK TO SAVEPOINT sp");
+    assertThat(queryRow(connection, TOTAL)).isEqualTo("60");
+    assertFails(connection, INCREMENT, 1792);
+    assertThat(cluster.takeOpenedKinds()).containsExactly(TRANSACTION, LONG_SNAPSHOT);
+  }
+
+  @Test
+  void writesAreVisibleToOthersOnlyAfterCommit() throws SQLException {
+    Connection other = server.connect();
+    execute(connection, "BEGIN", INCREMENT, "ROLLBACK", "BEGIN", INCREMENT);
+    assertThat(queryRow(connection, TOTAL)).isEqualTo("61");
+    assertThat(queryRow(other, TOTAL)).isEqualTo("60");
+    execute(connection, "COMMIT");
+    assertThat(queryRow(other, TOTAL)).isEqualTo("61");
+  }
+
+  @Test
+  void beginDdlAndAutocommitCommitImplicitly() throws SQLException {
+    execute(connection, "BEGIN", INCREMENT, "BEGIN", "ROLLBACK");
+    execute(connection, "BEGIN", INCREMENT, "CREATE TABLE t (id INT PRIMARY KEY)", "ROLLBACK");
+    execute(connection, "SET autocommit = 0", INCREMENT, "SET autocommit = 1", "ROLLBACK");
+    assertThat(queryRow(connection, TOTAL)).isEqualTo("63");
+  }
+
+  @Test
+  void failedStatementUndoesOnlyItself() throws SQLException {
+    String insert = "INSERT INTO stock VALUES (4, 100), (5, 100), (6, 100), (7, 100), (1, 100)";
+    assertFails(connection, insert, 1062);
+    execute(connection, "BEGIN");
+    assertFails(connection, insert, 1062);
+    execute(connection, INCREMENT);
+    assertFails(connection, insert, 1062);
+    execute(connection, "COMMIT");
+    assertThat(queryRow(connection, TOTAL)).isEqualTo("61");
+  }
+
+  @Test
+  void savepointsUndoLaterWrites() throws SQLException {
+    execute(connection, "BEGIN", "SAVEPOINT start", INCREMENT, "SAVEPOINT a", INCREMENT);
+    execute(connection, "SAVEPOINT b", INCREMENT, "ROLLBACK TO A");
+    assertThat(queryRow(connection, TOTAL)).isEqualTo("61");
+    assertFails(connection, "ROLLBACK TO b", 1305);
+    execute(connection, "RELEASE SAVEPOINT a", "ROLLBACK TO start", "COMMIT");
+    assertThat(queryRow(connection, TOTAL)).isEqualTo("60");
+    assertFails(connection, "ROLLBACK TO start", 1305);
+  }
+
+  @Test
+  void conflictIsRetriedOnlyWhileTheClientHasSeenNothing() throws SQLException {
+    cluster.failures.add(ClusterError.CONFLICT);
+    execute(connection, INCREMENT, "BEGIN");
+    cluster.failures.add(ClusterError.CONFLICT);
+    execute(connection, INCREMENT);
+    cluster.failures.add(ClusterError.CONFLICT);
+    assertFails(connection, INCREMENT, 1213);
+    assertThat(queryRow(connection, TOTAL)).isEqualTo("61");
+  }
+
+  @Test
+  void retriesAreBoundedAndNeverFollowUnknownOutcome() {
+    cluster.failures.add(ClusterError.OUTCOME_UNKNOWN);
+    assertFails(connection, INCREMENT, 9004);
+    cluster.failures.addAll(Collections.nCopies(100, ClusterError.CONFLICT));
+    assertFails(connection, INCREMENT, 1213);
+  }
+
+  @Test
+  void transactionLostToAnotherErrorCannotBeContinued() throws SQLException {
+    for (String next : List.of(INCREMENT, "COMMIT")) {
+      execute(connection, "BEGIN", INCREMENT);
+      cluster.failures.add(ClusterError.NO_PRIMARY);
+      assertFails(connection, INCREMENT, 9003);
+      assertFails(connection, next, 1213);
+      assertThat(queryRow(connection, TOTAL)).isEqualTo("60");
+    }
+  }
+
+  @Test
+  void disconnectRollsBack() throws SQLException {
+    execute(connection, "BEGIN", INCREMENT);
+    connection.abort(Runnable::run);
+    TestServer.waitUntil(() -> cluster.openSessionCount.get() == 0);
+    assertThat(queryRow(server.connect(), TOTAL)).isEqualTo("60");
+  }
+
+  @Test
+  void lockTablesIsAcceptedOnlyFromDumpFiles() throws SQLException {
+    assertFails(connection, "LOCK TABLES stock WRITE", 1235);
+    execute(connection, "SET unique_checks = 0, foreign_key_checks = 0", "LOCK TABLES stock WRITE");
+    assertFails(connection, "LOCK TABLES stock READ", 1235);
+  }
+}

@@ -1,0 +1,116 @@
+package io.cellgate.router.session;
+
+import static io.cellgate.router.session.Sql.assertFails;
+import static io.cellgate.router.session.Sql.execute;
+import static io.cellgate.router.session.Sql.queryRow;
+import static io.cellgate.router.session.Sql.queryRows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.mysql.cj.jdbc.JdbcConnection;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class VariablesTest extends SessionFixture {
+  @Test
+  void stalenessAndLockWaitTimeoutReachCluster() throws SQLException {
+    execute(connection, TOTAL, "SET max_staleness = '500ms'", TOTAL);
+    execute(connection, "SET @@session.max_staleness = ' 1.5 S', innodb_lock_wait_timeout = 2");
+    execute(connection, TOTAL, INCREMENT);
+    assertThat(cluster.openings.stream().map(opening -> opening.limitNanos() / 1_000_000))
+        .containsExactly(5000L, 500L, 1500L, 2000L);
+  }
+
+  @Test
+  void fixedCutCannotBeMadeFresher() throws SQLException {
+    execute(connection, "START TRANSACTION READ ONLY", "SET max_staleness = '1s'", TOTAL);
+    assertFails(connection, "SET max_staleness = '10ms'", 1568);
+    assertFails(connection, "SET read_mode = 'primary'", 1568);
+  }
+
+  @Test
+  void settingsThatWouldChangeMeaningAreRefused() {
+    for (String setting :
+        List.of(
+            "max_staleness = '6s'",
+            "max_staleness = 500",
+            "max_staleness = '0s'",
+            "read_mode = 'nearest'",
+            "NAMES latin1",
+            "NAMES utf8mb4 COLLATE utf8mb4_bin",
+            "time_zone = '+02:00'",
+            "sql_mode = 'STRICT_TRANS_TABLES,ANSI_QUOTES'",
+            "sql_mode = 'NO_BACKSLASH_ESCAPES'",
+            "sql_safe_updates = ON",
+            "auto_increment_increment = 2",
+            "autocommit = 2",
+            "TRANSACTION ISOLATION LEVEL SERIALIZABLE",
+            "transaction_isolation = 'SERIALIZABLE'")) {
+      assertFails(connection, "SET " + setting, 1231);
+    }
+    assertFails(connection, "SET GLOBAL wait_timeout = 1", 1235);
+    assertFails(connection, "SET version = 'x'", 1238);
+    assertFails(connection, "SET missing = 1", 1193);
+    assertFails(connection, "SELECT @@missing", 1193);
+  }
+
+  @Test
+  void failedSetChangesNothing() throws SQLException {
+    assertFails(connection, "SET @a = 1, read_mode = primary, time_zone = 'CET'", 1231);
+    assertThat(queryRow(connection, "SELECT @a, @@read_mode")).isEqualTo("null|replica");
+  }
+
+  @Test
+  void variablesAreReadAtEachExecution() throws SQLException {
+    for (int id = 1; id <= 2; id++) {
+      execute(connection, "SET @Id = " + id + " + 1");
+      assertThat(queryRow(connection, "SELECT id FROM stock WHERE id = @id"))
+          .isEqualTo(Integer.toString(id + 1));
+    }
+  }
+
+  @Test
+  void settingsCanBeSavedAndRestored() throws SQLException {
+    String modes = queryRow(connection, "SELECT @@sql_mode");
+    execute(connection, "SET @old = @@sql_mode, sql_mode = 'no_auto_value_on_zero'");
+    assertThat(queryRow(connection, "SELECT @@sql_mode, @@global.sql_mode"))
+        .isEqualTo("NO_AUTO_VALUE_ON_ZERO|" + modes);
+    execute(connection, "SET sql_mode = @old");
+    assertThat(queryRow(connection, "SELECT @@sql_mode")).isEqualTo(modes);
+  }
+
+  @Test
+  void userVariablesAreLimited() throws SQLException {
+    execute(connection, "SET @a = REPEAT('x', 600000)");
+    assertFails(connection, "SET @b = @a", 1226);
+  }
+
+  @Test
+  void resetRestoresDefaultsAndRollsBack() throws SQLException {
+    execute(connection, "SET @a = 1, read_mode = 'primary'", "BEGIN", INCREMENT);
+    connection.unwrap(JdbcConnection.class).resetServerState();
+    assertThat(queryRow(connection, "SELECT @a, @@read_mode, DATABASE()"))
+        .isEqualTo("null|replica|app");
+    assertThat(queryRow(connection, TOTAL)).isEqualTo("60");
+  }
+
+  @Test
+  void showStatementsDescribeSession() throws SQLException {
+    assertThat(queryRows(connection, "SHOW VARIABLES LIKE 'auto%mit'"))
+        .containsExactly("autocommit|ON");
+    assertThat(queryRows(connection, "SHOW VARIABLES WHERE Variable_name IN ('read_mode', 'x')"))
+        .containsExactly("read_mode|replica");
+    assertThat(queryRow(connection, "SHOW STATUS LIKE 'sql_primary_statements_total'"))
+        .endsWith("|1");
+    assertThat(queryRows(connection, "SHOW WARNINGS")).isEmpty();
+    assertFails(connection, "SELECT * FROM missing", 1146);
+    assertThat(queryRow(connection, "SHOW WARNINGS")).startsWith("Error|1146|");
+  }
+
+  @Test
+  void idleConnectionIsClosedAfterWaitTimeout() throws SQLException {
+    execute(connection, "BEGIN", INCREMENT, "SET wait_timeout = 1");
+    TestServer.waitUntil(() -> cluster.openSessionCount.get() == 0);
+    assertThat(connection.isValid(10)).isFalse();
+  }
+}
