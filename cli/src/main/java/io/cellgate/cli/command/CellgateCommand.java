@@ -24,8 +24,10 @@ import picocli.CommandLine.UnmatchedArgumentException;
     sortOptions = false,
     usageHelpWidth = 100,
     subcommands = {
+      DemoCommand.class,
       ClusterCommand.class,
       FaultCommand.class,
+      BenchCommand.class,
       TopologyCommand.class,
       CertificatesCommand.class,
       StartupCacheCommand.class,

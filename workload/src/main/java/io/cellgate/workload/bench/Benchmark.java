@@ -58,7 +58,7 @@ public final class Benchmark {
     this.checker = new Checker(target, options.dataset());
     this.routerSelector = new RouterSelector(target.routers());
     this.sites = options.sites().isEmpty() ? routerSites : options.sites();
-    this.readRate = options.readRate() * options.dataset().getRowKeys().computeShare();
+    this.readRate = options.computeLocalReadRate();
     long connectionCount =
         Stream.of(RequestClass.values()).mapToLong(this::getConnectionCount).sum() * sites.size();
     if (connectionCount > MAX_CONNECTION_COUNT) {

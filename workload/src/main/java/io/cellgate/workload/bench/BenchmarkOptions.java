@@ -38,11 +38,16 @@ public record BenchmarkOptions(
         connectionFactor > 0, "the connection factor must be positive", connectionFactor);
   }
 
-  /** Creates the options of one client machine that has clients in every site, with no warmup. */
+  /** Creates the options of a machine that has clients in every site. */
   public static BenchmarkOptions createDefault(
-      Dataset dataset, double readRate, Duration duration) {
+      Dataset dataset, double readRate, Duration warmup, Duration duration) {
     return new BenchmarkOptions(
-        dataset, readRate, Duration.ZERO, duration, DEFAULT_REQUEST_TIMEOUT, List.of(), 1, null);
+        dataset, readRate, warmup, duration, DEFAULT_REQUEST_TIMEOUT, List.of(), 1, null);
+  }
+
+  /** Returns the part of {@code readRate} that goes to the keys that this machine owns. */
+  public double computeLocalReadRate() {
+    return readRate * dataset.getRowKeys().computeShare();
   }
 
   private static void requireArgument(boolean condition, String requirement, Object value) {

@@ -1,0 +1,188 @@
+package io.cellgate.cli.command;
+
+import io.cellgate.cli.ClusterLocator;
+import io.cellgate.cli.CommandException;
+import io.cellgate.cli.admin.ClusterAdmin;
+import io.cellgate.cli.bench.BenchCluster;
+import io.cellgate.cli.config.ClusterConfig;
+import io.cellgate.workload.bench.Benchmark;
+import io.cellgate.workload.bench.BenchmarkOptions;
+import io.cellgate.workload.bench.Scenario;
+import io.cellgate.workload.client.JdbcDriver;
+import io.cellgate.workload.client.Target;
+import io.cellgate.workload.marketplace.Dataset;
+import io.cellgate.workload.marketplace.Loader;
+import io.cellgate.workload.report.BenchmarkResult;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** Loads a marketplace into a running cluster, and runs checked open-loop traffic on it. */
+@Command(
+    name = "bench",
+    description = "Runs an open-loop marketplace workload and checks every answer.",
+    showDefaultValues = true,
+    subcommands = BenchMergeCommand.class)
+final class BenchCommand implements Callable<Integer> {
+  private static final Duration SERVING_TIMEOUT = Duration.ofSeconds(10);
+
+  @Spec private CommandSpec spec;
+  @Mixin private ClusterLocator locator;
+
+  @Option(
+      names = "--read-rate",
+      paramLabel = "N",
+      defaultValue = "5000",
+      description = "SELECT statements per second over all client machines. Writes are 1/16 of it.")
+  private double readRate;
+
+  @Option(
+      names = "--duration",
+      paramLabel = "DURATION",
+      defaultValue = "60s",
+      description = "How long to measure.")
+  private Duration duration;
+
+  @Option(
+      names = "--warmup",
+      paramLabel = "DURATION",
+      defaultValue = "15s",
+      description = "How long to run before measuring. Answers are checked in it too.")
+  private Duration warmup;
+
+  @Option(
+      names = "--buyers",
+      paramLabel = "N",
+      defaultValue = "100000",
+      description = "Buyers, and listings, in database cellgate_bench_N.")
+  private int buyerCount;
+
+  @Option(names = "--load-only", description = "Load the dataset, then exit.")
+  private boolean loadOnly;
+
+  @Option(names = "--skip-load", description = "Use the dataset that an earlier run loaded.")
+  private boolean skipLoad;
+
+  @Mixin private BenchReportOptions reportOptions;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "DURATION",
+      defaultValue = "10s",
+      description = "A request fails this long after its intended start.")
+  private Duration requestTimeout;
+
+  @Option(
+      names = "--connection-factor",
+      paramLabel = "X",
+      defaultValue = "1",
+      description = "Multiplies the number of connections, which follows from the rate.")
+  private double connectionFactor;
+
+  @Option(
+      names = "--driver",
+      paramLabel = "NAME",
+      defaultValue = "mariadb",
+      description = "The JDBC driver: mariadb or mysql.")
+  private JdbcDriver driver;
+
+  @Option(
+      names = "--driver-property",
+      paramLabel = "KEY=VALUE",
+      description = "A JDBC property, such as sslMode=verify-full. May be repeated.")
+  private @Nullable Map<String, String> driverProperties;
+
+  @Option(
+      names = "--site",
+      paramLabel = "SITE",
+      split = ",",
+      description = "The sites of this machine's clients; by default, all.")
+  private @Nullable List<String> sites;
+
+  @Option(
+      names = "--client-count",
+      paramLabel = "N",
+      defaultValue = "1",
+      description = "The number of client machines in this run.")
+  private int clientCount;
+
+  @Option(
+      names = "--client-index",
+      paramLabel = "I",
+      defaultValue = "0",
+      description = "This machine's number, from 0. Machine 0 also samples the servers.")
+  private int clientIndex;
+
+  @Option(
+      names = "--start-at",
+      paramLabel = "TIME",
+      description = "When all machines start the warmup, such as 2030-01-31T12:00:00Z.")
+  private @Nullable Instant startTime;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (loadOnly && skipLoad) {
+      throw new CommandException("--load-only and --skip-load exclude each other");
+    }
+    reportOptions.checkOutputFile();
+    ClusterConfig config = locator.loadConfig();
+    try (ClusterAdmin admin = new ClusterAdmin(config)) {
+      runBenchmark(config, admin);
+    } catch (SQLException | IllegalArgumentException e) {
+      throw new CommandException(String.valueOf(e.getMessage()), e);
+    }
+    return 0;
+  }
+
+  private void runBenchmark(ClusterConfig config, ClusterAdmin admin)
+      throws SQLException, IOException, InterruptedException {
+    Dataset dataset = new Dataset(buyerCount, clientIndex, clientCount);
+    BenchmarkOptions options =
+        new BenchmarkOptions(
+            dataset,
+            readRate,
+            warmup,
+            duration,
+            requestTimeout,
+            Objects.requireNonNullElse(sites, List.of()),
+            connectionFactor,
+            startTime);
+    Target target =
+        BenchCluster.createTarget(
+            config, driver, Objects.requireNonNullElse(driverProperties, Map.of()));
+    Benchmark benchmark = new Benchmark(target, options);
+    if (clientIndex == 0) {
+      admin.waitUntilServing(SERVING_TIMEOUT);
+    }
+    PrintWriter progress = spec.commandLine().getErr();
+    if (!skipLoad) {
+      progress.println("Loading " + dataset.getDatabase() + "...");
+      Instant loadStart = Instant.now();
+      new Loader(target, dataset).load();
+      progress.println(
+          "Loaded in " + Duration.between(loadStart, Instant.now()).toSeconds() + " s.");
+    }
+    if (!loadOnly) {
+      progress.println(
+          "Running for " + warmup.plus(duration).toSeconds() + " s, then reconciling...");
+      BenchCluster.limitClientThreads(options);
+      BenchmarkResult result =
+          benchmark.run(
+              Scenario.NONE,
+              () -> clientIndex == 0 ? BenchCluster.getUsage(admin.getStatus()) : Map.of());
+      reportOptions.report(result, spec.commandLine().getOut());
+    }
+  }
+}

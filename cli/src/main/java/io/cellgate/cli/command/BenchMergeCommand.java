@@ -1,0 +1,43 @@
+package io.cellgate.cli.command;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import io.cellgate.cli.CommandException;
+import io.cellgate.workload.report.BenchmarkResult;
+import io.cellgate.workload.report.JsonReport;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** Combines the results of the client machines of one run. */
+@Command(name = "merge", description = "Combines the --output files of several client machines.")
+final class BenchMergeCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+  @Mixin private BenchReportOptions reportOptions;
+
+  @Parameters(arity = "1..*", paramLabel = "FILE", description = "One file per client machine.")
+  private List<Path> files;
+
+  @Override
+  public Integer call() throws IOException {
+    BenchmarkResult merged = null;
+    for (Path file : files) {
+      try {
+        BenchmarkResult result = JsonReport.parse(Files.readString(file));
+        merged = merged == null ? result : merged.merge(result);
+      } catch (JsonProcessingException | IllegalArgumentException e) {
+        throw new CommandException("cannot merge " + file + ": " + e.getMessage(), e);
+      }
+    }
+    reportOptions.report(requireNonNull(merged), spec.commandLine().getOut());
+    return 0;
+  }
+}

@@ -1,0 +1,46 @@
+package io.cellgate.cli.command;
+
+import io.cellgate.cli.CommandException;
+import io.cellgate.workload.report.BenchmarkResult;
+import io.cellgate.workload.report.JsonReport;
+import io.cellgate.workload.report.TextReport;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** How {@code bench} and {@code bench merge} report a result. */
+final class BenchReportOptions {
+  @Option(names = "--json", description = "Print JSON instead of text.")
+  private boolean json;
+
+  @Option(
+      names = "--output",
+      paramLabel = "FILE",
+      description = "Also write the JSON, which has a per-second timeline, to FILE.")
+  private @Nullable Path outputFile;
+
+  /** Fails before a long run rather than after it. */
+  void checkOutputFile() {
+    if (outputFile == null) {
+      return;
+    }
+    Path directory = outputFile.toAbsolutePath().getParent();
+    if (Files.isDirectory(outputFile) || directory == null || !Files.isWritable(directory)) {
+      throw new CommandException("--output " + outputFile + " is not a file that can be written");
+    }
+  }
+
+  /** Reports {@code result}, then fails if it has a wrong answer. */
+  void report(BenchmarkResult result, PrintWriter output) throws IOException {
+    output.println(json ? JsonReport.format(result) : TextReport.format(result).strip());
+    if (outputFile != null) {
+      Files.writeString(outputFile, JsonReport.format(result));
+    }
+    if (result.getWrongAnswerCount() > 0) {
+      throw new CommandException("wrong answers: " + result.getWrongAnswerCount());
+    }
+  }
+}

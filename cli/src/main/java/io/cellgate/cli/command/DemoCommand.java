@@ -1,0 +1,73 @@
+package io.cellgate.cli.command;
+
+import io.cellgate.cli.CommandException;
+import io.cellgate.cli.admin.ClusterAdmin;
+import io.cellgate.cli.bench.Demo;
+import io.cellgate.cli.config.ClusterConfig;
+import io.cellgate.cli.config.DurableFiles;
+import io.cellgate.cli.local.LocalCluster;
+import io.cellgate.cli.local.ProcessLauncher;
+import io.cellgate.cli.local.ShutdownGuard;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+/** Runs the {@link Demo} on a temporary cluster. */
+@Command(
+    name = "demo",
+    description =
+        "Starts a temporary cluster, runs checked marketplace traffic while a site is cut off, and cleans up.")
+final class DemoCommand implements Callable<Integer> {
+  /** The fewest that have cross-shard transactions, so that the demo also runs on 2 cores. */
+  private static final int SHARD_COUNT = 2;
+
+  @Spec private CommandSpec spec;
+
+  @Override
+  public Integer call() throws IOException {
+    PrintWriter output = spec.commandLine().getOut();
+    Path directory = Files.createTempDirectory("cellgate-demo-");
+    ShutdownGuard guard = new ShutdownGuard();
+    AtomicReference<@Nullable ClusterConfig> startedCluster = new AtomicReference<>();
+    try {
+      output.println(
+          "Starting "
+              + SHARD_COUNT
+              + " shards of 5 copies in sites a, b and c, 40 ms apart, in "
+              + directory);
+      ClusterConfig config =
+          LocalCluster.up(
+              directory, LocalCluster.Options.DEFAULT.withShardCount(SHARD_COUNT).withFreePort());
+      startedCluster.set(config);
+      try (ClusterAdmin admin = new ClusterAdmin(config)) {
+        new Demo(config, admin, output).run();
+      }
+      return 0;
+    } catch (SQLException e) {
+      throw new CommandException("the demo failed: " + e.getMessage(), e);
+    } catch (InterruptedException e) {
+      throw new CommandException("interrupted", e);
+    } finally {
+      guard.closeAfter(() -> removeCluster(startedCluster.get(), directory, output));
+    }
+  }
+
+  private static void removeCluster(
+      @Nullable ClusterConfig config, Path directory, PrintWriter output) {
+    if (config != null) {
+      ProcessLauncher launcher = new ProcessLauncher(config);
+      launcher.killProcesses(config.getProcessIds());
+      launcher.releaseResources(config.getProcessIds());
+    }
+    DurableFiles.deleteTree(directory);
+    output.println("Stopped the cluster and deleted its data.");
+  }
+}

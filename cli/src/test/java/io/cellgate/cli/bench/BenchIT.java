@@ -1,0 +1,118 @@
+package io.cellgate.cli.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellgate.cli.harness.CommandResult;
+import io.cellgate.cli.harness.TestCluster;
+import io.cellgate.workload.bench.Benchmark;
+import io.cellgate.workload.bench.BenchmarkOptions;
+import io.cellgate.workload.bench.Scenario;
+import io.cellgate.workload.check.Violation;
+import io.cellgate.workload.client.JdbcDriver;
+import io.cellgate.workload.client.Retries;
+import io.cellgate.workload.client.Target;
+import io.cellgate.workload.client.Tasks;
+import io.cellgate.workload.marketplace.Dataset;
+import io.cellgate.workload.marketplace.Loader;
+import io.cellgate.workload.report.BenchmarkResult;
+import io.cellgate.workload.report.JsonReport;
+import io.cellgate.workload.report.RequestClass;
+import io.cellgate.workload.report.Summary;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BenchIT {
+  private final TestCluster cluster = TestCluster.getShared();
+
+  @TempDir Path directory;
+
+  @Test
+  void mergesTheCheckedRunsOfTwoClientMachines() throws Exception {
+    List<Tasks.Task> clients = List.of(() -> runClient(0, "mariadb"), () -> runClient(1, "mysql"));
+    Tasks.runAll(clients, List.of());
+    Path mergedFile = directory.resolve("merged.json");
+
+    String report =
+        CommandResult.runCellgate(
+                "bench", "merge", getOutputFile(0), getOutputFile(1), "--output=" + mergedFile)
+            .requireSuccess();
+
+    assertThat(report).contains("2 of 2 client machines", "per CPU second", "Wrong answers: 0");
+    Summary summary = Summary.compute(JsonReport.parse(Files.readString(mergedFile)));
+    assertThat(summary.classes().get(RequestClass.READ_TRANSACTION).successCount()).isPositive();
+    assertThat(summary.classes().get(RequestClass.TOKEN_READ).successCount()).isPositive();
+    assertThat(summary.server().localReplicaShare()).isPositive();
+  }
+
+  @Test
+  void detectsCorruptedDataAndExitsWithAFailure() throws Exception {
+    Target target = BenchCluster.createTarget(cluster.getConfig(), JdbcDriver.MARIADB, Map.of());
+    Dataset dataset = new Dataset(1001, 0, 1);
+    new Loader(target, dataset).load();
+    Scenario corruptData =
+        control -> {
+          control.sleepUntilSecond(1);
+          try (Connection connection = cluster.connect("a", dataset.getDatabase())) {
+            for (String sql :
+                List.of(
+                    "DELETE FROM seller_credits",
+                    "UPDATE listings SET title = 'changed' WHERE listing_id = 1")) {
+              Retries.runWithRetries(() -> connection.createStatement().executeUpdate(sql));
+            }
+          }
+        };
+
+    BenchmarkResult result =
+        new Benchmark(
+                target,
+                BenchmarkOptions.createDefault(dataset, 300, Duration.ZERO, Duration.ofSeconds(3)))
+            .run(corruptData, Map::of);
+
+    assertThat(result.violationCounts())
+        .containsKeys(Violation.LOST_WRITE, Violation.WRONG_BALANCE);
+    String output =
+        cluster
+            .runCommand(
+                "bench",
+                "--buyers=1001",
+                "--skip-load",
+                "--read-rate=300",
+                "--warmup=0s",
+                "--duration=2s")
+            .requireFailure();
+    assertThat(output).contains("WRONG_CONTENT", "WRONG_BALANCE");
+  }
+
+  @Test
+  void rejectsBadOptionsBeforeLoading() {
+    assertThat(cluster.runCommand("bench", "--site=z").requireFailure()).contains("[z]");
+    assertThat(cluster.runCommand("bench", "--read-rate=0").requireFailure()).contains("read rate");
+    assertThat(cluster.runCommand("bench", "--client-index=1").requireFailure())
+        .contains("client index");
+  }
+
+  private void runClient(int clientIndex, String driver) {
+    cluster
+        .runCommand(
+            "bench",
+            "--buyers=3000",
+            "--read-rate=400",
+            "--warmup=1s",
+            "--duration=4s",
+            "--client-count=2",
+            "--client-index=" + clientIndex,
+            "--driver=" + driver,
+            "--output=" + getOutputFile(clientIndex))
+        .requireSuccess();
+  }
+
+  private String getOutputFile(int clientIndex) {
+    return directory.resolve("client-" + clientIndex + ".json").toString();
+  }
+}

@@ -1,0 +1,56 @@
+package io.cellgate.cli.promises;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cellgate.cli.admin.ClusterStatus;
+import io.cellgate.cli.harness.TestCluster;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.TestInstance;
+
+/**
+ * Gives a test class its own cluster, with a primary in each site, and restores it after a test.
+ */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+abstract class AbstractFaultIT {
+  static final List<String> SITES = List.of("a", "b", "c");
+  static final Duration STALENESS_BOUND = Duration.ofSeconds(5);
+
+  /** How long writes may be refused after a site loss. */
+  static final Duration FAILOVER_BOUND = Duration.ofSeconds(30);
+
+  static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
+
+  TestCluster cluster;
+
+  @BeforeAll
+  void startCluster() {
+    cluster = TestCluster.start(3);
+  }
+
+  @AfterEach
+  void restoreCluster() {
+    cluster.startStopped();
+    cluster.getAdmin().healFaults();
+  }
+
+  @AfterAll
+  void stopCluster() {
+    cluster.close();
+  }
+
+  String getPrimarySite(int shard) {
+    return requireNonNull(cluster.getStatus().findPrimary(shard)).site();
+  }
+
+  int countInDoubt() {
+    return cluster.getStatus().nodes().stream().mapToInt(ClusterStatus.Node::inDoubtCount).sum();
+  }
+
+  static List<String> getOtherSites(String site) {
+    return SITES.stream().filter(other -> !other.equals(site)).toList();
+  }
+}
