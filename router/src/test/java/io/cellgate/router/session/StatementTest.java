@@ -119,7 +119,8 @@ class StatementTest extends SessionFixture {
   @Test
   void ddlOnAnotherRouterInvalidatesCachedPlans() throws SQLException {
     String select = "SELECT * FROM stock WHERE id = 1";
-    Connection client = server.connectWithOptions("mysql", "useServerPrepStmts=true");
+    // Connector/J cannot read a prepared statement's result once it has more columns than before.
+    Connection client = server.connectWithOptions("mariadb", "useServerPrepStmts=true");
     PreparedStatement prepared = client.prepareStatement(select);
     Connection other = server.connect(server.startRouter(SessionLimits.DEFAULT, null));
     prepared.execute();

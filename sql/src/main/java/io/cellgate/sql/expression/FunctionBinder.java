@@ -66,6 +66,8 @@ final class FunctionBinder {
           bindOnStrings(Operator.SUBSTRING_INDEX, arguments.requireCount(3), 2);
       case "LOCATE" ->
           withIntegerResult(bindOnStrings(Operator.LOCATE, arguments.requireCount(2, 3), 2));
+      case "FIND_IN_SET" ->
+          withIntegerResult(bindOnStrings(Operator.FIND_IN_SET, arguments.requireCount(2)));
       case "INSTR" -> bindCall("LOCATE", arguments.requireCount(2).values().reversed());
       case "CHAR_LENGTH", "CHARACTER_LENGTH" ->
           withIntegerResult(bindOnStrings(Operator.CHAR_LENGTH, arguments.requireCount(1)));

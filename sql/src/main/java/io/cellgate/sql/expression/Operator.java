@@ -72,6 +72,7 @@ public enum Operator {
   /** The text, the pattern and the escape character. */
   LIKE(acceptBytes(StringSearch::matchLike)),
   LOCATE(acceptBytes(StringSearch::locate)),
+  FIND_IN_SET(acceptBytes(StringSearch::findInSet)),
   REPLACE(acceptBytes(StringSearch::replace)),
   SUBSTRING_INDEX(acceptBytes(StringSearch::getSubstringByDelimiter)),
   CONCAT(acceptBytes(StringFunctions::concatenate)),

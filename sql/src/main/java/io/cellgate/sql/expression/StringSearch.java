@@ -56,16 +56,35 @@ final class StringSearch {
     Collation collation = call.getOperandType(0).collation();
     long position = values.length > 2 ? (Long) values[2] : 1;
     for (; position >= 1 && position <= text.length - substring.length + 1; position++) {
-      int length = 0;
-      while (length < substring.length
-          && collation.areCharactersEqual(text[(int) position - 1 + length], substring[length])) {
-        length++;
-      }
-      if (length == substring.length) {
+      if (isMatchAt(text, (int) position - 1, substring, collation)) {
         return position;
       }
     }
     return 0L;
+  }
+
+  /** FIND_IN_SET(element, commaSeparatedList). */
+  static Object findInSet(Call call, Object[] values) {
+    String list = (String) values[1];
+    int[] element = ((String) values[0]).codePoints().toArray();
+    Collation collation = call.getOperandType(0).collation();
+    String[] candidates = list.isEmpty() ? new String[0] : list.split(",", -1);
+    for (int index = 0; index < candidates.length; index++) {
+      int[] candidate = candidates[index].codePoints().toArray();
+      if (candidate.length == element.length && isMatchAt(candidate, 0, element, collation)) {
+        return index + 1L;
+      }
+    }
+    return 0L;
+  }
+
+  private static boolean isMatchAt(int[] text, int offset, int[] substring, Collation collation) {
+    for (int index = 0; index < substring.length; index++) {
+      if (!collation.areCharactersEqual(text[offset + index], substring[index])) {
+        return false;
+      }
+    }
+    return true;
   }
 
   static Object replace(Call call, Object[] values) {
