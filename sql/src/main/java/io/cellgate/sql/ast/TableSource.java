@@ -24,8 +24,12 @@ public sealed interface TableSource {
   record Inline(String alias, List<InlineColumn> columns, List<List<Literal>> rows)
       implements TableSource {}
 
-  /** A nullable column: BIGINT if {@code integer}, else a case-insensitive VARCHAR. */
-  record InlineColumn(String name, boolean integer) {}
+  /** A nullable column: BIGINT if {@code integer}, else VARCHAR. */
+  record InlineColumn(String name, boolean integer, boolean caseSensitive) {
+    public InlineColumn(String name, boolean integer) {
+      this(name, integer, false);
+    }
+  }
 
   /** USE INDEX or FORCE INDEX, or IGNORE INDEX if {@code ignored}. It never changes a result. */
   record IndexHint(boolean ignored, List<String> indexNames) {}

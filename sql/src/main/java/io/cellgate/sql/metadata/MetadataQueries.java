@@ -8,7 +8,6 @@ import io.cellgate.sql.ast.ShowStatement;
 import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.ast.TableSource;
 import io.cellgate.sql.catalog.Catalog;
-import io.cellgate.sql.type.Collation;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -55,13 +54,7 @@ public final class MetadataQueries {
   private static Select rewriteShow(ShowStatement show, TableSource.Inline rows) {
     Expression pattern = show.like();
     Expression name = new Expression.Column(null, rows.columns().getFirst().name());
-    Expression subject =
-        switch (show.subject()) {
-          case DATABASES, TABLES, TABLE_STATUS ->
-              new Expression.Collate(name, Collation.BIN.getName());
-          default -> name;
-        };
-    Expression where = pattern == null ? show.where() : new Expression.Like(subject, pattern, null);
+    Expression where = pattern == null ? show.where() : new Expression.Like(name, pattern, null);
     return new Select(
         false,
         List.of(new Select.AllColumns(null)),

@@ -18,7 +18,9 @@ final class MetadataTable {
   MetadataTable(String columnList) {
     this(
         Arrays.stream(columnList.strip().split("\\s+"))
-            .map(name -> new InlineColumn(name.replace("#", ""), name.startsWith("#")))
+            .map(name ->
+                new InlineColumn(
+                    name.replace("#", ""), name.startsWith("#"), isCaseSensitive(name)))
             .toList());
   }
 
@@ -66,11 +68,20 @@ final class MetadataTable {
       sources.add(source);
       renamed.add(
           new InlineColumn(
-              separator < 0 ? pair : pair.substring(0, separator), columns.get(source).integer()));
+              separator < 0 ? pair : pair.substring(0, separator),
+              columns.get(source).integer(),
+              columns.get(source).caseSensitive()));
     }
     MetadataTable projection = new MetadataTable(List.copyOf(renamed));
     rows.forEach(row -> projection.rows.add(sources.stream().map(row::get).toList()));
     return projection;
+  }
+
+  /** Database and table names are case-sensitive, so a filter on one must be too. */
+  private static boolean isCaseSensitive(String columnName) {
+    return columnName.endsWith("_SCHEMA")
+        || columnName.equals("SCHEMA_NAME")
+        || columnName.endsWith("TABLE_NAME");
   }
 
   TableSource.Inline toInline(String alias) {

@@ -84,7 +84,7 @@ record ShowResults(
 
   private MetadataTable listTables() {
     String database = getDatabaseName();
-    InlineColumn nameColumn = new InlineColumn("Tables_in_" + database, false);
+    InlineColumn nameColumn = new InlineColumn("Tables_in_" + database, false, true);
     MetadataTable result =
         new MetadataTable(
             show.full()

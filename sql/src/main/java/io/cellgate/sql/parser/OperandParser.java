@@ -143,7 +143,9 @@ final class OperandParser {
     if (FOREIGN_INTRODUCERS.contains(keyword) && tokens.getType(1).isLiteral()) {
       throw tokens.createUnsupportedError("this literal with the introducer ");
     }
-    if (!tokens.isAtIdentifier()) {
+    // The mysql client sends "select $$", and takes anything but a syntax error as support for
+    // dollar-quoted strings.
+    if (!tokens.isAtIdentifier() || keyword.startsWith("$$")) {
       throw tokens.createError("an expression");
     }
     Expression.Column column = parseColumn();

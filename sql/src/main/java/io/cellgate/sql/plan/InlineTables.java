@@ -27,7 +27,12 @@ final class InlineTables {
         inline.columns().stream()
             .map(column ->
                 ColumnDefinition.of(
-                    column.name(), column.integer() ? SqlType.BIGINT : SqlType.STRING, true))
+                    column.name(),
+                    column.integer()
+                        ? SqlType.BIGINT
+                        : SqlType.ofString(
+                            column.caseSensitive() ? Collation.BIN : Collation.DEFAULT),
+                    true))
             .toList();
     TableDefinition table =
         new TableDefinition(

@@ -22,7 +22,18 @@ class ScriptTest {
   private static final int SHARD_COUNT = 4;
 
   @ParameterizedTest
-  @ValueSource(strings = {"plans", "unsupported", "errors", "select", "join", "group", "write"})
+  @ValueSource(
+      strings = {
+        "plans",
+        "unsupported",
+        "errors",
+        "ddl",
+        "metadata",
+        "select",
+        "join",
+        "group",
+        "write"
+      })
   void producesExpectedOutput(String name) throws IOException {
     Path path = DIRECTORY.resolve(name + ".txt");
     String actual = runScript(path, new TestDatabase(SHARD_COUNT, PageLimits.DEFAULT));
@@ -54,7 +65,9 @@ class ScriptTest {
         output.append(line).append('\n');
       }
       if (isStatement(line)) {
-        runStatement(line, database).forEach(row -> output.append(OUTPUT_PREFIX + row + "\n"));
+        runStatement(line, database)
+            .forEach(row ->
+                output.append(OUTPUT_PREFIX + row.replace("\n", "\n" + OUTPUT_PREFIX) + "\n"));
       }
     }
     database.assertStorageIsConsistent();

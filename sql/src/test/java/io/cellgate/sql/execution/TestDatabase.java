@@ -11,10 +11,12 @@ import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.shard.ShardSession;
 import io.cellgate.core.shard.Transaction;
 import io.cellgate.sql.ast.DdlStatement;
+import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.catalog.AutoIncrementAllocator;
 import io.cellgate.sql.catalog.CatalogCache;
 import io.cellgate.sql.catalog.DdlExecutor;
 import io.cellgate.sql.expression.SessionValue;
+import io.cellgate.sql.metadata.MetadataQueries;
 import io.cellgate.sql.parser.NormalizedStatement;
 import io.cellgate.sql.parser.Normalizer;
 import io.cellgate.sql.parser.Parser;
@@ -91,9 +93,13 @@ final class TestDatabase implements StatementEnvironment {
     NormalizedStatement normalized = new Normalizer().normalize(text, 0, text.length);
     Object[] parameters = normalized.getParameters().stream().map(Literals::toValue).toArray();
     List<SqlType> types = Arrays.stream(parameters).map(SqlType::ofValue).toList();
+    Statement statement = normalized.parse();
+    if (MetadataQueries.isMetadataQuery(statement, "app")) {
+      statement = MetadataQueries.rewrite(statement, catalogCache.getCatalog(), "app", "root");
+    }
     Plan plan =
         Planner.createPlan(
-            normalized.parse(), new PlanContext(catalogCache.getCatalog(), "app", types, _ -> 7L));
+            statement, new PlanContext(catalogCache.getCatalog(), "app", types, _ -> 7L));
     ExecutionContext context =
         session != null
             ? new ExecutionContext(this, session, false, parameters)
