@@ -1,0 +1,52 @@
+# Commit protocol
+
+## Problem
+
+Cross-shard writes must be atomic when any router or any site dies, and replicas must not be held up for long by an
+undecided one: the site cut waits for it, and has only 3.5 s to give.
+
+## Options
+
+Round trips are between sites, 40 ms each, counted from a router that is not in the primaries' site.
+
+| Design | Round trips before the client's answer | Recovery needs |
+|---|---|---|
+| Decision record on a coordinator shard | 4 (PREPARE 2, decision 2) | the coordinator shard |
+| One participant logs the decision with its writes (Vitess) | 4 | that participant |
+| **Committed if and only if every PREPARE is (chosen)** | 2 | every participant, or one that knows the outcome |
+
+Only the last was built; the counts are arithmetic. Its price is that nobody may abort on a timeout. An abort is a
+*fence*: a log entry on a participant that has not prepared, which makes its PREPARE impossible. The router and a
+recovering participant then run the same rule (`CommitTally`), and neither decides anything.
+
+## Decisions within it
+
+- **The primary decides before it appends.** Applying an entry never fails, so followers need no lock table, and
+  single-shard outcomes can be soft state. Storing those would have tripled the engine's writes for a one-row commit
+  (the row, the outcome, and later its deletion).
+- **A single-shard commit carries its statement's result.** When the reply is lost in a failover, the router asks the
+  next primary, and gets either that result or a fence, after which it runs the statement again. An autocommit write
+  therefore does not end in "outcome unknown" unless the shard stays without a primary.
+- **Forgetting outcomes.** The plan was for each primary to ask its peers whether they had resolved. At full size that
+  is over 100 peers per shard per minute. Routers already know each shard's resolved position, and the minimum over all
+  shards proves that every commit below it is resolved everywhere. Trackers pass that number to nodes.
+- **Recovery asks all five copies of a participant at once.** Following "not primary" hints sends the first question to
+  the primary that has just vanished, and waits 2 s for the connection to time out.
+- **Deadlocks.** Wound-wait and wait-die abort transactions that are merely queued on a hot row, which is the common case
+  here. Edge-chasing probes abort only in a real cycle. A probe travels only toward older transactions, so exactly one
+  member, the youngest, gets its own back.
+
+## Snapshots of read-write transactions
+
+A version above the snapshot may have been acknowledged before the transaction began, since clocks differ. My first
+bound for "may have been" was the primary's clock at first contact. That makes every write of the last 20 ms (the
+one-way delay) force a snapshot move. An acknowledged write is committed, so the bound is the primary's *committed*
+position, which trails its clock by a round trip and is usually below the snapshot.
+
+Moving a snapshot was to be a separate request before the statement's retry. It is the same `Execute` request with no
+program, sent in parallel with the retry, which saves a round trip. A transaction that has only locked rows has nothing
+to validate, and the node moves its snapshot without asking.
+
+One hole found on paper: a transaction locks a row on shard 1, loses that lock in a failover, moves its snapshot on
+shard 2, and commits without writing. No PREPARE notices the lost lock, and it has seen two points in time. Such a
+commit now confirms its locks first.
