@@ -30,6 +30,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       BenchCommand.class,
       TopologyCommand.class,
       CertificatesCommand.class,
+      ServerCommands.Node.class,
+      ServerCommands.Router.class,
       StartupCacheCommand.class,
       CommandLine.HelpCommand.class,
     })

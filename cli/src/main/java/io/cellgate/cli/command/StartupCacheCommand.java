@@ -71,7 +71,7 @@ final class StartupCacheCommand implements Callable<Integer> {
     String url =
         "jdbc:mariadb://"
             + Hosts.formatAddress(router.host(), router.mysqlPort())
-            + "/?socketTimeout=30000";
+            + "/?sslMode=disable&socketTimeout=30000";
     try (Connection connection =
             DriverManager.getConnection(url, "root", config.getRootPassword());
         Statement statement = connection.createStatement()) {

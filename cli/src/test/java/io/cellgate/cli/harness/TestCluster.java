@@ -122,8 +122,10 @@ public final class TestCluster implements AutoCloseable {
   }
 
   public Connection connect(Driver driver, String site, String database) throws SQLException {
+    // MariaDB's connector refuses a server without TLS unless told otherwise.
+    String options = "?socketTimeout=120000" + (driver == Driver.MARIADB ? "&sslMode=disable" : "");
     return DriverManager.getConnection(
-        getJdbcUrl(driver, site, database) + "?socketTimeout=120000", "root", getPassword());
+        getJdbcUrl(driver, site, database) + options, "root", getPassword());
   }
 
   /** Creates a database that no other test uses, and returns its name. */

@@ -1,0 +1,45 @@
+package io.cellgate.cli.command;
+
+import io.cellgate.cli.config.TopologyFile;
+import io.cellgate.cli.process.NodeProcess;
+import io.cellgate.cli.process.RouterProcess;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The commands that run one process in the foreground. */
+abstract class ServerCommands implements Callable<Integer> {
+  @Option(
+      names = "--config",
+      required = true,
+      paramLabel = "FILE",
+      description = "The topology file.")
+  Path configFile;
+
+  @Option(
+      names = "--id",
+      required = true,
+      paramLabel = "ID",
+      description = "The process's id in that file.")
+  String id;
+
+  @Command(name = "node", description = "Runs one copy of one shard in the foreground.")
+  static final class Node extends ServerCommands {
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      NodeProcess.run(TopologyFile.read(configFile), id);
+      return 0;
+    }
+  }
+
+  @Command(name = "router", description = "Runs one router in the foreground.")
+  static final class Router extends ServerCommands {
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      RouterProcess.run(TopologyFile.read(configFile), id);
+      return 0;
+    }
+  }
+}

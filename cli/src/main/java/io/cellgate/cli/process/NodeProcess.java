@@ -1,0 +1,157 @@
+package io.cellgate.cli.process;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.cellgate.cli.CommandException;
+import io.cellgate.cli.config.ClusterConfig;
+import io.cellgate.cli.config.DurableFiles;
+import io.cellgate.core.position.PositionClock;
+import io.cellgate.core.topology.NodeSpec;
+import io.cellgate.core.topology.Topology;
+import io.cellgate.node.NodeLimits;
+import io.cellgate.node.ShardNode;
+import io.cellgate.replication.LogCorruptedException;
+import io.cellgate.replication.RaftLog;
+import io.cellgate.replication.ReplicatedLog;
+import io.cellgate.replication.ReplicationEnvironment;
+import io.cellgate.replication.ReplicationOptions;
+import io.cellgate.replication.disk.Disk;
+import io.cellgate.replication.disk.FileSystemDisk;
+import io.cellgate.sql.program.ProgramDecoder;
+import io.cellgate.storage.Engine;
+import io.cellgate.storage.EngineCorruptedException;
+import io.cellgate.storage.RocksEngine;
+import io.cellgate.transport.netty.EventLoops;
+import io.cellgate.transport.netty.NettyEventLoop;
+import io.cellgate.transport.netty.NettyNetwork;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs one copy of one shard on a real disk, clock and network. */
+public final class NodeProcess {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeProcess.class);
+
+  /** Damage that keeps returning is a failing disk, which a rebuild does not repair. */
+  private static final int MAX_REBUILD_COUNT = 3;
+
+  private final ProcessContext context;
+  private final Path stateDirectory;
+  private final Path creationMarker;
+  private final PositionClock clock;
+
+  private NodeProcess(ProcessContext context) {
+    this.context = context;
+    this.stateDirectory = context.directory().getPath().resolve("state");
+    this.creationMarker = context.directory().getCreationMarker();
+    this.clock = context.createClock();
+  }
+
+  /** Runs the node {@code id} until the process is stopped. */
+  public static void run(ClusterConfig config, String id) throws IOException, InterruptedException {
+    NodeProcess process = new NodeProcess(ProcessContext.open(config, id, "node"));
+    for (int rebuildCount = 0; rebuildCount <= MAX_REBUILD_COUNT; rebuildCount++) {
+      process.runUntilDamaged();
+    }
+    throw new CommandException(
+        "the data in "
+            + process.stateDirectory
+            + " was damaged again after "
+            + MAX_REBUILD_COUNT
+            + " rebuilds; check the disk");
+  }
+
+  /** Returns with the damaged log and engine set aside, so that the next run starts empty. */
+  private void runUntilDamaged() throws IOException, InterruptedException {
+    BlockingQueue<Throwable> damage = new LinkedBlockingQueue<>();
+    EventLoops loops =
+        new EventLoops(
+            "node",
+            1,
+            error -> {
+              if (error instanceof LogCorruptedException
+                  || error instanceof EngineCorruptedException) {
+                damage.add(error);
+              } else {
+                ProcessContext.haltProcess(error);
+              }
+            });
+    Engine engine = null;
+    Throwable cause;
+    try {
+      Disk logDisk = new FileSystemDisk(stateDirectory.resolve("log"));
+      engine =
+          RocksEngine.open(
+              stateDirectory.resolve("engine"),
+              (long) context.config().getSettings().nodeCacheMebibytes() << 20);
+      cause = serveUntilDamaged(loops.getLoops().getFirst(), logDisk, engine, damage);
+    } catch (LogCorruptedException | EngineCorruptedException e) {
+      cause = e;
+    }
+    // One rename, before anything is closed: a crash cannot leave a log without its engine.
+    Path damagedDirectory = stateDirectory.resolveSibling("damaged");
+    LOGGER.error(
+        "Moving damaged data to {} and rebuilding this copy from its peers",
+        damagedDirectory,
+        cause);
+    context.counters().getCounter("node_rebuilds_total").increment();
+    DurableFiles.deleteTree(creationMarker);
+    DurableFiles.deleteTree(damagedDirectory);
+    Files.move(stateDirectory, damagedDirectory, StandardCopyOption.ATOMIC_MOVE);
+    loops.close();
+    if (engine != null) {
+      engine.close();
+    }
+    DurableFiles.deleteTree(stateDirectory);
+  }
+
+  private Throwable serveUntilDamaged(
+      NettyEventLoop loop, Disk logDisk, Engine engine, BlockingQueue<Throwable> damage)
+      throws IOException, InterruptedException {
+    Topology topology = context.config().getTopology();
+    NodeSpec spec = context.process().toNodeSpec();
+    NettyNetwork network = new NettyNetwork(loop, context.membership());
+    Disk mirror = new FileSystemDisk(context.directory().createMirrorDirectory());
+
+    ReplicatedLog.Factory logFactory =
+        RaftLog.createFactory(
+            new ReplicationEnvironment(
+                topology, spec, loop, network, clock, logDisk, mirror, context.counters()),
+            ReplicationOptions.DEFAULT,
+            Files.exists(creationMarker));
+    NodeLimits limits = NodeLimits.createDefault(Runtime.getRuntime().maxMemory());
+    ShardNode node =
+        loop.callAndWait(() ->
+            new ShardNode(
+                topology,
+                spec,
+                loop,
+                network,
+                clock,
+                engine,
+                logFactory,
+                new ProgramDecoder(),
+                limits,
+                context.counters()));
+    // The log now records the creation. From here on, an empty disk is a lost one.
+    DurableFiles.deleteTree(creationMarker);
+    ProcessController controller =
+        new ProcessController(context, loop, new NodeServer(node), Map.of(loop, network));
+    Supervisor supervisor = new Supervisor(context, controller);
+    supervisor.startListening(loop, network, Map.of());
+    while (true) {
+      Throwable cause = damage.poll(1, SECONDS);
+      if (cause != null) {
+        return cause;
+      }
+
+      supervisor.runChecks();
+    }
+  }
+}
