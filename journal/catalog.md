@@ -1,0 +1,42 @@
+# Catalog, DDL and online index builds
+
+## Problem
+
+Stateless routers cache plans, DDL must be atomic in every cut, and reads must continue while primaries are missing. There
+is no coordinator to hold a schema lease.
+
+## Where the catalog lives
+
+| Option | Why not, or why |
+|---|---|
+| On one shard, with a schema lease as in F1 and TiDB | DDL waits out a lease, and losing that shard's primary stops every router once the lease ends |
+| On every shard, with one catalog version in each request | A node can check it locally, but any DDL would fail every open transaction and every long snapshot |
+| On every shard, with one version row per table (chosen) | The check is one point read on the node, and DDL disturbs only its own table. DDL needs every shard's primary |
+
+These were reasoned, not measured. A DDL transaction edits a copy of the catalog and writes the difference between the two
+sets of entries, so no statement has its own write logic to get wrong: version rows, build markers and discarded ranges
+all follow from the difference. That costs time linear in the catalog, hence the limit of 4,096 tables.
+
+A cut is raised to the catalog's position only after a guard fails. Raising every read to it would make all reads on a
+router wait after any DDL.
+
+## Index backfill
+
+- Scanning and locking in one transaction was rejected. The scan joins the read set, so a write to any scanned row is a
+  conflict, and one hot row would starve its batch. Listing keys and indexing them are separate transactions; the second
+  only locks, so it queues behind writers and reads their newest version.
+- A writer that was planned before the index existed cannot be missed. If it prepares after the DDL's PREPARE on its shard,
+  its guard fails. If it prepared before, the key scan is a primary read and waits for it, even when its commit position
+  ends up above the DDL's.
+- The backfill guards a marker row per index, not the table version, so that other ALTER TABLE statements do not abort it.
+- While a unique index is write-only, an entry can belong to another row with equal values. A writer must then delete the
+  entry only if it points to its own row; otherwise deleting one of two duplicates loses the other's entry.
+- Nothing resumes a build after its router dies: that would need an owner and a lease. The index stays write-only, which is
+  safe, and the same statement replaces it.
+
+## AUTO_INCREMENT
+
+One counter write per insert would add a cross-site commit to each. Routers reserve ranges instead. A fixed range of 1,000
+would give the second router 1,001 for a TINYINT column, so ranges are bounded by the type and grow only under load. Adjacent
+ranges merge, so a load through one router gets 1 to N without gaps, which sysbench relies on. The price, as in TiDB, is that an
+explicit value can fall inside another router's range.

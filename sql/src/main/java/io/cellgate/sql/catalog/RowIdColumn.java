@@ -1,0 +1,24 @@
+package io.cellgate.sql.catalog;
+
+import io.cellgate.sql.schema.ColumnDefinition;
+import io.cellgate.sql.schema.DefaultKind;
+import io.cellgate.sql.schema.TableDefinition;
+import io.cellgate.sql.type.SqlType;
+
+/**
+ * The generated primary key of a table that declares none, such as Hibernate's sequence tables. It
+ * is the first column, under the name that InnoDB reserves for the same purpose. {@code *}, INSERT
+ * without a column list, LAST_INSERT_ID and metadata omit it.
+ */
+public final class RowIdColumn {
+  static final ColumnDefinition DEFINITION =
+      new ColumnDefinition(
+          "DB_ROW_ID", SqlType.BIGINT, false, DefaultKind.NONE, null, true, false, "", null);
+
+  private RowIdColumn() {}
+
+  /** Returns the index of the first column that the user declared: 1 after a row id, else 0. */
+  public static int getFirstVisibleColumn(TableDefinition table) {
+    return !table.columns().isEmpty() && table.columns().getFirst().equals(DEFINITION) ? 1 : 0;
+  }
+}
