@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The definitions of the system variables. A value is a Long, a String or null. Immutable. */
 final class SystemVariables {
-  /** Drivers choose their behaviour by the leading number. */
-  static final String VERSION = "8.0.36-cellgate";
+  /** Clients adapt to this number. From 8.0.16 on, ORMs generate CHECK constraints. */
+  static final String VERSION = "8.0.15-cellgate";
 
   static final String AUTOCOMMIT = "autocommit";
   static final String CHARACTER_SET_CLIENT = "character_set_client";
