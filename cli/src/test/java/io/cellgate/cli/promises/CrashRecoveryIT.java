@@ -72,7 +72,8 @@ class CrashRecoveryIT extends AbstractFaultIT {
 
   private long countRecoveries() {
     return cluster.getStatus().nodes().stream()
-        .mapToLong(node -> node.process().counters().get("node_recovered_transactions_total"))
+        .mapToLong(
+            node -> node.process().counters().getOrDefault("node_recovered_transactions_total", 0L))
         .sum();
   }
 }
