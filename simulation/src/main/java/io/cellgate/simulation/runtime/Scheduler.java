@@ -11,15 +11,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Simulated real time: one thread runs all events, ordered by time and then by creation. */
 public final class Scheduler {
-  /** More events than this at one instant mean that some task reschedules itself forever. */
-  private static final int MAX_EVENTS_PER_INSTANT = 1_000_000;
 
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final @Nullable Consumer<String> traceOutput;
   private long now;
   private long nextSequence;
   private long eventCount;
-  private int instantEventCount;
+
   private long digest;
   private boolean stalling;
 
@@ -107,10 +105,6 @@ public final class Scheduler {
   }
 
   private void advanceTo(long time) {
-    instantEventCount = time == now ? instantEventCount + 1 : 0;
-    if (instantEventCount > MAX_EVENTS_PER_INSTANT) {
-      throw new InvariantViolation("Liveness", "events keep running while time does not advance");
-    }
     now = time;
     eventCount++;
     addToDigest(time);

@@ -21,12 +21,17 @@ public final class SimulatedDisk {
   private final Map<String, SimulatedFile> durableFiles = new TreeMap<>();
   private final List<DirectoryChange> unsyncedChanges = new ArrayList<>();
   private boolean full;
+  private boolean corrupted;
 
   /** Returns the disk as {@code process} sees it. {@code syncListener} gets each durable write. */
   public Disk attach(SimulatedProcess process, Consumer<byte[]> syncListener) {
     // A power loss can leave bytes durable that no sync covered.
     durableFiles.values().forEach(file -> syncListener.accept(file.readDurableBytes()));
     return new Attachment(process, syncListener);
+  }
+
+  public boolean isFull() {
+    return full;
   }
 
   public void setFull(boolean full) {
@@ -47,11 +52,21 @@ public final class SimulatedDisk {
     files.forEach(
         (name, file) -> backup.files.put(name, new SimulatedFile(file.getContent().copy())));
     backup.durableFiles.putAll(backup.files);
+    backup.corrupted = corrupted;
     return backup;
+  }
+
+  /**
+   * Returns whether {@link #corruptFile} ever ran on this disk or on the one that it is a backup
+   * of.
+   */
+  public boolean isCorrupted() {
+    return corrupted;
   }
 
   /** Inverts one bit of a random file. */
   public void corruptFile(RandomGenerator random) {
+    corrupted = true;
     List<SimulatedFile> candidates =
         files.values().stream().filter(file -> file.getContent().getSize() > 0).toList();
     if (!candidates.isEmpty()) {

@@ -101,8 +101,11 @@ public final class SimulatedNetwork {
   void notifySend(SimulatedProcess sender, Machine receiver, Message message) {
     if (!sendListeners.isEmpty()) {
       for (SendListener listener : List.copyOf(sendListeners)) {
-        listener.onSend(sender, receiver, message);
-        sender.requireAlive();
+        // A listener can be removed while an earlier one stalls the sender.
+        if (sendListeners.contains(listener)) {
+          listener.onSend(sender, receiver, message);
+          sender.requireAlive();
+        }
       }
     }
   }

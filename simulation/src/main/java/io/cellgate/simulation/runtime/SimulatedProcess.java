@@ -7,12 +7,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** One run of a program on a {@link Machine}, from its start to its death, as an event loop. */
 public final class SimulatedProcess implements EventLoop {
   private static final long TASK_DELAY_NANOS = 5_000;
+
+  /** More than this means that a task spins, or that messages feed on each other. */
+  private static final int MAX_EVENTS_PER_SECOND = 100_000;
 
   private final Machine machine;
   private final Scheduler scheduler;
@@ -28,6 +32,8 @@ public final class SimulatedProcess implements EventLoop {
   private boolean inEvent;
   private int clockReadsUntilStall;
   private long stallNanos;
+  private long countedSecond;
+  private int eventCountInSecond;
 
   /** The disk operations that a dead process still completes; see {@link #kill}. */
   private int remainingDiskOperations;
@@ -189,6 +195,7 @@ public final class SimulatedProcess implements EventLoop {
   }
 
   private void runEvent(Runnable task) {
+    countEvent();
     inEvent = true;
     try {
       task.run();
@@ -198,6 +205,17 @@ public final class SimulatedProcess implements EventLoop {
       exceptionHandler.accept(e);
     } finally {
       inEvent = false;
+    }
+  }
+
+  private void countEvent() {
+    long second = TimeUnit.NANOSECONDS.toSeconds(scheduler.getTime());
+    eventCountInSecond = second == countedSecond ? eventCountInSecond + 1 : 0;
+    countedSecond = second;
+    if (eventCountInSecond > MAX_EVENTS_PER_SECOND) {
+      throw new InvariantViolation(
+          "Liveness",
+          machine.getId() + " ran over " + MAX_EVENTS_PER_SECOND + " events in one second");
     }
   }
 

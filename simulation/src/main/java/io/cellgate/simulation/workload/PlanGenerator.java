@@ -13,11 +13,12 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** Draws random session plans. Each generator uses a random subset of the session shapes. */
 public final class PlanGenerator {
-  /** Even, so that its stored key never changes. */
-  private static final int GUARDED_KEY = 0;
+  /** Above the other rows, and even, so that its stored key never changes. */
+  private static final int GUARDED_KEY = Statement.MAX_ROWS_PER_SHARD - 2;
 
   private static final int MAX_SHARDS_PER_SCAN = 8;
 
@@ -29,7 +30,7 @@ public final class PlanGenerator {
   public PlanGenerator(SplittableRandom random, int shardCount) {
     this.random = random;
     this.shardCount = shardCount;
-    this.rowsPerShard = 2 << random.nextInt(5);
+    this.rowsPerShard = 2 << random.nextInt(4);
     shapes.add(this::drawTransfer);
     shapes.add(this::drawReplicaRead);
     List<Supplier<SessionPlan>> optionalShapes =
@@ -96,8 +97,15 @@ public final class PlanGenerator {
         Statement.create(Kind.APPEND, drawRows(1)).withDelay(drawDelay()));
   }
 
-  /** Writes under a guard on each shard, while other sessions change the guarded rows. */
+  /** Writes under a guard on each shard, or changes the guarded row on all shards, as DDL does. */
   private SessionPlan drawGuardedWrite() {
+    if (random.nextInt(4 + shardCount / 4) == 0) {
+      Row[] rows =
+          IntStream.range(0, shardCount)
+              .mapToObj(shard -> new Row(shard, GUARDED_KEY))
+              .toArray(Row[]::new);
+      return createTransaction(Mode.AUTOCOMMIT, Statement.create(Kind.APPEND, rows));
+    }
     Statement statement = Statement.create(Kind.APPEND, drawRows(random.nextInt(1, 3)));
     statement
         .operations()

@@ -14,7 +14,7 @@ import java.util.TreeMap;
  */
 public record Statement(
     Map<Integer, List<Operation>> operations, long delayNanos, int pageSize, boolean rolledBack) {
-  public static final int MAX_ROWS_PER_SHARD = 32;
+  public static final int MAX_ROWS_PER_SHARD = 18;
   static final Operation FULL_SCAN = new Operation(Operation.Kind.SCAN, 0, MAX_ROWS_PER_SHARD);
 
   /** Returns a statement that runs {@code kind} on each of {@code rows}. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.position.PositionClock;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.transport.Connection;
@@ -22,6 +23,14 @@ public final class NodeLink implements Connection.Handler {
   public static final long ONE_WAY = 0;
 
   private static final long RECONNECT_DELAY_NANOS = MILLISECONDS.toNanos(100);
+
+  /** A request or a reply, with the sender's clock. */
+  public record Frame(long requestId, long position, Message body) implements Message {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      body.writeTo(writer.writeVarLong(requestId).writeLong(position));
+    }
+  }
 
   private final String nodeId;
   private final EventLoop loop;
@@ -86,8 +95,7 @@ public final class NodeLink implements Connection.Handler {
   /** Sends {@code body} in the envelope that requests and replies share. */
   public static void writeFrame(
       Connection connection, long requestId, PositionClock clock, Message body) {
-    connection.send(
-        writer -> body.writeTo(writer.writeVarLong(requestId).writeLong(clock.getPosition())));
+    connection.send(new Frame(requestId, clock.getPosition(), body));
   }
 
   /** Reads the envelope, observes the sender's clock and returns the request id. */

@@ -1,0 +1,133 @@
+package io.cellgate.simulation;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.cellgate.core.error.DatabaseException;
+import io.cellgate.simulation.cluster.ClusterConfig;
+import io.cellgate.simulation.cluster.Liveness;
+import io.cellgate.simulation.cluster.Member;
+import io.cellgate.simulation.cluster.SimulatedCluster;
+import io.cellgate.simulation.fault.FaultInjector;
+import io.cellgate.simulation.runtime.Scheduler;
+import io.cellgate.simulation.workload.Gateway;
+import io.cellgate.simulation.workload.SessionRecord;
+import io.cellgate.simulation.workload.Workload;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Derives a cluster, a workload and faults from one seed, runs them and checks the result. */
+public final class SeedRun {
+  /** Lets the seed choose from 1 to 4 shards. */
+  public static final int RANDOM_SHARD_COUNT = 0;
+
+  private static final int[] SHARD_COUNTS = {1, 2, 2, 2, 2, 3, 3, 4};
+
+  /**
+   * What a run did. Two runs of one seed are equal but for the failure's identity.
+   *
+   * @param counters the processes' own counters, and the counts of faults and session outcomes
+   */
+  public record Result(
+      long seed,
+      long digest,
+      long eventCount,
+      long simulatedNanos,
+      Map<String, Long> counters,
+      @Nullable Throwable failure) {}
+
+  private final SplittableRandom random;
+  private final Scheduler scheduler;
+  private final Simulation simulation;
+  private final int sessionsPerSecond;
+
+  private SeedRun(long seed, int shardCount, @Nullable Consumer<String> traceOutput) {
+    random = new SplittableRandom(seed);
+    scheduler = new Scheduler(traceOutput);
+    int drawnShardCount = SHARD_COUNTS[random.nextInt(SHARD_COUNTS.length)];
+    ClusterConfig config =
+        ClusterConfig.draw(random, shardCount == RANDOM_SHARD_COUNT ? drawnShardCount : shardCount);
+    scheduler.trace(config.toString());
+    simulation = new Simulation(config, scheduler, random.split());
+    sessionsPerSecond = (10 << random.nextInt(4)) * Math.max(1, config.shardCount() / 32);
+  }
+
+  public static Result run(long seed, int shardCount, @Nullable Consumer<String> traceOutput) {
+    SeedRun run = new SeedRun(seed, shardCount, traceOutput);
+    Throwable failure = null;
+    try {
+      run.runProfile();
+    } catch (AssertionError | RuntimeException | StackOverflowError e) {
+      failure = e;
+    }
+    Scheduler scheduler = run.scheduler;
+    return new Result(
+        seed,
+        scheduler.getDigest(),
+        scheduler.getEventCount(),
+        scheduler.getTime(),
+        run.collectCounters(),
+        failure);
+  }
+
+  private void runProfile() {
+    simulation.start();
+    if (random.nextInt(10) == 0) {
+      runSiteLoss();
+    } else {
+      runRandomFaults();
+    }
+  }
+
+  private void runRandomFaults() {
+    Workload workload = simulation.startWorkload(sessionsPerSecond);
+    FaultInjector faults = new FaultInjector(simulation.getCluster(), scheduler, random.split());
+    faults.start();
+    scheduler.runFor(SECONDS.toNanos(random.nextLong(4, 18)));
+    faults.stop();
+    // Clients keep running through the start of the recovery.
+    scheduler.runFor(random.nextLong(SECONDS.toNanos(2)));
+    workload.stop();
+    simulation.checkRecoveredCluster();
+  }
+
+  /** Loses a site for good: the other two must accept writes in time and hold all saved ones. */
+  private void runSiteLoss() {
+    SimulatedCluster cluster = simulation.getCluster();
+    Workload workload = simulation.startWorkload(sessionsPerSecond);
+    scheduler.runFor(random.nextLong(SECONDS.toNanos(3)));
+    String site = SimulatedCluster.SITES.get(random.nextInt(SimulatedCluster.SITES.size()));
+    List<Member> lostMembers = cluster.getMembers(site);
+    scheduler.trace("fault loses site " + site);
+    switch (random.nextInt(3)) {
+      case 0 -> lostMembers.forEach(Member::crash);
+      case 1 -> lostMembers.forEach(Member::losePower);
+      default -> cluster.isolate(lostMembers);
+    }
+    List<Gateway> survivors =
+        cluster.getGateways().stream()
+            .filter(gateway -> !gateway.process().getMachine().getSite().equals(site))
+            .toList();
+    simulation.writeToEveryShard(survivors);
+    scheduler.runFor(random.nextLong(SECONDS.toNanos(7)));
+    workload.stop();
+    simulation.waitForSessions();
+    simulation.waitUntilSolved(() -> Liveness.findInDoubtCopy(cluster, site));
+    simulation.checkHistory(survivors);
+  }
+
+  private Map<String, Long> collectCounters() {
+    Map<String, Long> counters = simulation.getCluster().getCounters().getValues();
+    for (SessionRecord session : simulation.getHistory().getSessions()) {
+      DatabaseException error = session.getError();
+      String result =
+          error != null ? "error_" + error.getCode() : session.isFinished() ? "ok" : "no_answer";
+      String mode = session.getPlan().mode().name().toLowerCase(Locale.ROOT);
+      counters.merge("simulation_session_" + mode + "_" + result, 1L, Long::sum);
+    }
+    return counters;
+  }
+}

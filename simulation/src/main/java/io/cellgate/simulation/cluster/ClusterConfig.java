@@ -1,0 +1,90 @@
+package io.cellgate.simulation.cluster;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.cellgate.node.NodeLimits;
+import io.cellgate.replication.ReplicationOptions;
+import io.cellgate.simulation.runtime.NetworkOptions;
+import java.util.random.RandomGenerator;
+
+/**
+ * The size, limits and normal-case timings of a simulated cluster.
+ *
+ * @param maxClockDrift the largest relative error of a machine's monotonic clock rate
+ * @param diskLatencyNanos the mean duration of a write and its sync
+ */
+public record ClusterConfig(
+    int shardCount,
+    int routersPerSite,
+    double maxClockDrift,
+    long diskLatencyNanos,
+    NetworkOptions network,
+    ReplicationOptions replication,
+    NodeLimits nodeLimits) {
+  private static final long HEAP_BYTES = 256 << 20;
+
+  /** Returns the production limits, a 40 ms round trip between sites, and exact clocks. */
+  public static ClusterConfig createDefault(int shardCount) {
+    return new ClusterConfig(
+        shardCount,
+        1,
+        0,
+        MILLISECONDS.toNanos(1),
+        new NetworkOptions(MILLISECONDS.toNanos(20), 200_000, 1 << 20),
+        ReplicationOptions.DEFAULT,
+        NodeLimits.createDefault(HEAP_BYTES));
+  }
+
+  /**
+   * Draws each setting on its own. Most are far below their defaults, so that truncation, state
+   * transfer, history eviction and the outcome horizon all happen within seconds.
+   */
+  public static ClusterConfig draw(RandomGenerator random, int shardCount) {
+    return new ClusterConfig(
+        shardCount,
+        choose(random, 1, 1, 1, 2, 3),
+        choose(random, 0.0, 0.0001, 0.01),
+        choose(random, 100_000L, 1_000_000L, 10_000_000L),
+        new NetworkOptions(
+            chooseMillis(random, 1, 20, 20, 40),
+            choose(random, 50_000L, 1_000_000L, 10_000_000L),
+            choose(random, 2 << 10, 1 << 20)),
+        new ReplicationOptions(
+            chooseMillis(random, 50, 100, 150),
+            chooseMillis(random, 1000, 5000, 20_000),
+            choose(random, 1 << 10, 8 << 10, 8 << 20),
+            choose(random, 0, 0, 16 << 10, 128 << 20),
+            choose(random, 1 << 10, 16 << 10, 4 << 20),
+            choose(random, 256 << 10, 16 << 20)),
+        new NodeLimits(
+            chooseMillis(random, 500, 2000, 7000),
+            chooseMillis(random, 1000, 60_000),
+            choose(random, 32 << 10, 32 << 20, 32 << 20),
+            choose(random, 4 << 10, 32 << 20, 32 << 20),
+            choose(random, 4, 32_768, 32_768),
+            choose(random, 4, 64),
+            chooseMillis(random, 300, 2000, 20_000),
+            chooseMillis(random, 30, 700, 700),
+            chooseMillis(random, 300, 2000, 60_000)));
+  }
+
+  public ClusterConfig withLimits(ReplicationOptions newReplication, NodeLimits newNodeLimits) {
+    return new ClusterConfig(
+        shardCount,
+        routersPerSite,
+        maxClockDrift,
+        diskLatencyNanos,
+        network,
+        newReplication,
+        newNodeLimits);
+  }
+
+  private static long chooseMillis(RandomGenerator random, int... millis) {
+    return MILLISECONDS.toNanos(millis[random.nextInt(millis.length)]);
+  }
+
+  @SafeVarargs
+  private static <T> T choose(RandomGenerator random, T... values) {
+    return values[random.nextInt(values.length)];
+  }
+}

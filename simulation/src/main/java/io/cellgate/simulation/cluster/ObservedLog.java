@@ -1,0 +1,130 @@
+package io.cellgate.simulation.cluster;
+
+import io.cellgate.replication.EntryId;
+import io.cellgate.replication.LogEntry;
+import io.cellgate.replication.ReplicatedLog;
+import io.cellgate.replication.ReplicationStatus;
+import io.cellgate.simulation.check.SinglePrimary;
+
+/** A log that reports its elections, leases and committed entries to {@link SinglePrimary}. */
+final class ObservedLog implements ReplicatedLog {
+  private final ReplicatedLog log;
+  private final String nodeId;
+  private final SinglePrimary check;
+
+  private ObservedLog(ReplicatedLog log, String nodeId, SinglePrimary check) {
+    this.log = log;
+    this.nodeId = nodeId;
+    this.check = check;
+  }
+
+  static Factory wrap(Factory factory, String nodeId, SinglePrimary check) {
+    return (listener, snapshots, stored) ->
+        new ObservedLog(
+            factory.start(new ObservedListener(listener, nodeId, check), snapshots, stored),
+            nodeId,
+            check);
+  }
+
+  @Override
+  public boolean hasLease() {
+    // Read first, because the process can stall inside the call.
+    long highestTerm = check.getHighestTerm();
+    boolean hasLease = log.hasLease();
+    if (hasLease) {
+      check.checkLease(nodeId, log.getTerm(), highestTerm);
+    }
+    return hasLease;
+  }
+
+  @Override
+  public LogEntry getCommittedEntry(long index) {
+    LogEntry entry = log.getCommittedEntry(index);
+    check.recordCommitted(nodeId, entry);
+    return entry;
+  }
+
+  @Override
+  public LogEntry append(byte[] payload) {
+    return log.append(payload);
+  }
+
+  @Override
+  public void requestEntryAbove(long position) {
+    log.requestEntryAbove(position);
+  }
+
+  @Override
+  public boolean isVerified() {
+    return log.isVerified();
+  }
+
+  @Override
+  public long getTerm() {
+    return log.getTerm();
+  }
+
+  @Override
+  public int getPrimaryIndex() {
+    return log.getPrimaryIndex();
+  }
+
+  @Override
+  public EntryId getCommitted() {
+    return log.getCommitted();
+  }
+
+  @Override
+  public long getUncommittedBytes() {
+    return log.getUncommittedBytes();
+  }
+
+  @Override
+  public void compactThrough(EntryId entry) {
+    log.compactThrough(entry);
+  }
+
+  @Override
+  public void transferPrimary(int copyIndex) {
+    log.transferPrimary(copyIndex);
+  }
+
+  @Override
+  public void setDraining(boolean draining) {
+    log.setDraining(draining);
+  }
+
+  @Override
+  public void acceptDataLoss() {
+    log.acceptDataLoss();
+  }
+
+  @Override
+  public ReplicationStatus getStatus() {
+    return log.getStatus();
+  }
+
+  private record ObservedListener(Listener listener, String nodeId, SinglePrimary check)
+      implements Listener {
+    @Override
+    public void onElected(long term, long firstIndex) {
+      check.recordElection(nodeId, term);
+      listener.onElected(term, firstIndex);
+    }
+
+    @Override
+    public void onCommit() {
+      listener.onCommit();
+    }
+
+    @Override
+    public void onDeposed() {
+      listener.onDeposed();
+    }
+
+    @Override
+    public void onFreshnessProof(long nanoTime, long index) {
+      listener.onFreshnessProof(nanoTime, index);
+    }
+  }
+}

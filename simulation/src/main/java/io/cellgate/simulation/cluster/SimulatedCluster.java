@@ -1,0 +1,172 @@
+package io.cellgate.simulation.cluster;
+
+import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.core.runtime.Counters;
+import io.cellgate.core.topology.NodeSpec;
+import io.cellgate.core.topology.RouterSpec;
+import io.cellgate.core.topology.Topology;
+import io.cellgate.node.NodeStatus;
+import io.cellgate.simulation.check.AcknowledgedOnTwoSites;
+import io.cellgate.simulation.check.SinglePrimary;
+import io.cellgate.simulation.runtime.Machine;
+import io.cellgate.simulation.runtime.Scheduler;
+import io.cellgate.simulation.runtime.SimulatedNetwork;
+import io.cellgate.simulation.workload.Gateway;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The nodes and routers of three sites, with the checks that watch them while they run. */
+public final class SimulatedCluster {
+  public static final List<String> SITES = List.of("a", "b", "c");
+  public static final int COPY_COUNT = 5;
+  private static final long INITIAL_POSITION = 1_800_000_000_000_000_000L;
+
+  private final ClusterConfig config;
+  private final Scheduler scheduler;
+  private final SimulatedNetwork network;
+  private final Topology topology;
+  private final Counters counters = new Counters();
+  private final AcknowledgedOnTwoSites durabilityCheck = new AcknowledgedOnTwoSites();
+  private final List<SinglePrimary> primaryChecks;
+  private final List<SimulatedNode> nodes = new ArrayList<>();
+  private final List<SimulatedRouter> routers = new ArrayList<>();
+
+  /** Creates the machines. No process runs until {@link Member#start}. */
+  public SimulatedCluster(ClusterConfig config, Scheduler scheduler, SplittableRandom random) {
+    this.config = config;
+    this.scheduler = scheduler;
+    this.network = new SimulatedNetwork(scheduler, config.network(), random.split());
+    this.topology = createTopology(config);
+    this.primaryChecks = Stream.generate(SinglePrimary::new).limit(config.shardCount()).toList();
+    for (NodeSpec spec : topology.getNodes()) {
+      nodes.add(
+          new SimulatedNode(
+              this, createMachine(spec.id(), spec.site(), random), spec, random.split()));
+    }
+    for (RouterSpec spec : topology.getRouters()) {
+      routers.add(new SimulatedRouter(this, createMachine(spec.id(), spec.site(), random), spec));
+    }
+  }
+
+  public ClusterConfig getConfig() {
+    return config;
+  }
+
+  public SimulatedNetwork getNetwork() {
+    return network;
+  }
+
+  public Topology getTopology() {
+    return topology;
+  }
+
+  /** Returns the sums over all processes. */
+  public Counters getCounters() {
+    return counters;
+  }
+
+  public AcknowledgedOnTwoSites getDurabilityCheck() {
+    return durabilityCheck;
+  }
+
+  SinglePrimary getPrimaryCheck(int shard) {
+    return primaryChecks.get(shard);
+  }
+
+  public List<SimulatedNode> getNodes() {
+    return nodes;
+  }
+
+  public List<SimulatedRouter> getRouters() {
+    return routers;
+  }
+
+  public List<Member> getMembers() {
+    return Stream.<Member>concat(nodes.stream(), routers.stream()).toList();
+  }
+
+  public List<Member> getMembers(String site) {
+    return getMembers().stream()
+        .filter(member -> member.getMachine().getSite().equals(site))
+        .toList();
+  }
+
+  public Member getMember(Machine machine) {
+    return getMembers().stream()
+        .filter(member -> member.getMachine().equals(machine))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Returns the copies of {@code shard} in order of preference as its primary. */
+  public List<SimulatedNode> getCopies(int shard) {
+    return nodes.subList(shard * COPY_COUNT, (shard + 1) * COPY_COUNT);
+  }
+
+  /** Returns the running primary of {@code shard} with the highest term, or null. */
+  public @Nullable SimulatedNode findPrimary(int shard) {
+    SimulatedNode primary = null;
+    long highestTerm = -1;
+    for (SimulatedNode copy : getCopies(shard)) {
+      NodeStatus status = copy.findStatus();
+      if (status != null
+          && status.role() == NodeStatus.Role.PRIMARY
+          && status.replication().term() > highestTerm) {
+        primary = copy;
+        highestTerm = status.replication().term();
+      }
+    }
+    return primary;
+  }
+
+  /** Returns the routers that are running or paused. */
+  public List<Gateway> getGateways() {
+    return routers.stream().map(SimulatedRouter::findGateway).filter(Objects::nonNull).toList();
+  }
+
+  /** Blocks all traffic between {@code members} and the other machines, until cancelled. */
+  public Cancellable isolate(Collection<? extends Member> members) {
+    Set<Machine> inside = getMachines(members);
+    return network.partition(
+        (sender, receiver) -> inside.contains(sender) != inside.contains(receiver));
+  }
+
+  public static Set<Machine> getMachines(Collection<? extends Member> members) {
+    return members.stream().map(Member::getMachine).collect(Collectors.toSet());
+  }
+
+  private Machine createMachine(String id, String site, SplittableRandom random) {
+    double drift = config.maxClockDrift() * random.nextInt(-1, 2);
+    Machine machine = new Machine(id, site, drift, scheduler, random.split());
+    machine.setDiskLatencyNanos(config.diskLatencyNanos());
+    network.addMachine(machine);
+    return machine;
+  }
+
+  /** Places copies 2+2+1, rotated by shard, with the two-copy sites first. */
+  private static Topology createTopology(ClusterConfig config) {
+    List<NodeSpec> nodes = new ArrayList<>();
+    for (int shard = 0; shard < config.shardCount(); shard++) {
+      for (int copy = 0; copy < COPY_COUNT; copy++) {
+        String site = SITES.get((shard + (copy == 4 ? 2 : copy % 2)) % SITES.size());
+        nodes.add(
+            new NodeSpec(
+                "shard-%d-%s-%d".formatted(shard, site, copy / 2 % 2), site, shard, "", 0));
+      }
+    }
+    List<RouterSpec> routers = new ArrayList<>();
+    for (String site : SITES) {
+      for (int index = 0; index < config.routersPerSite(); index++) {
+        routers.add(new RouterSpec("router-" + site + "-" + index, site, "", 0, 0));
+      }
+    }
+    return new Topology(1, INITIAL_POSITION, nodes, routers);
+  }
+}

@@ -1,0 +1,71 @@
+package io.cellgate.simulation.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cellgate.core.position.PositionClock;
+import io.cellgate.core.topology.RouterSpec;
+import io.cellgate.router.cluster.ClusterClient;
+import io.cellgate.router.cluster.ClusterMonitor;
+import io.cellgate.simulation.runtime.Machine;
+import io.cellgate.simulation.runtime.SimulatedProcess;
+import io.cellgate.simulation.workload.Gateway;
+import io.cellgate.transport.Network;
+import io.cellgate.transport.protocol.NodeLink;
+import io.cellgate.transport.protocol.Reply;
+import io.cellgate.transport.protocol.Request;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The cluster layer of a router, without its SQL layer. */
+public final class SimulatedRouter extends Member {
+  private record Program(
+      Gateway gateway, ClusterMonitor monitor, Network network, PositionClock clock) {}
+
+  private final RouterSpec spec;
+  private @Nullable Program program;
+
+  SimulatedRouter(SimulatedCluster cluster, Machine machine, RouterSpec spec) {
+    super(cluster, machine);
+    this.spec = spec;
+  }
+
+  /** Returns the running or paused router, or null if it is down. */
+  public @Nullable Gateway findGateway() {
+    return program != null && program.gateway().process().isAlive() ? program.gateway() : null;
+  }
+
+  public void setResolveDelay(long delayNanos) {
+    if (program != null) {
+      program.monitor().setResolveDelay(delayNanos);
+    }
+  }
+
+  /** Sends {@code request} straight to {@code node}, past all of the router's own choices. */
+  public void call(SimulatedNode node, Request request, Consumer<Reply> callback) {
+    Program current = requireNonNull(program);
+    SimulatedProcess process = current.gateway().process();
+    NodeLink link =
+        new NodeLink(
+            node.getMachine().getId(), process, current.network(), current.clock(), _ -> {});
+    process.execute(() ->
+        link.call(
+            request,
+            reply -> {
+              link.close();
+              callback.accept(reply);
+            }));
+  }
+
+  @Override
+  void runProgram(SimulatedProcess process, Network network, PositionClock clock) {
+    ClusterMonitor monitor =
+        new ClusterMonitor(
+            cluster.getTopology(), spec, process, network, clock, cluster.getCounters());
+    program =
+        new Program(
+            new Gateway(process, new ClusterClient(monitor, process, network)),
+            monitor,
+            network,
+            clock);
+  }
+}

@@ -1,0 +1,40 @@
+package io.cellgate.simulation.fault;
+
+import java.util.Locale;
+
+/** What a {@link FaultInjector} can do. Each run enables a random subset. */
+public enum FaultKind {
+  CRASH,
+  POWER_LOSS,
+  PAUSE,
+  /** A pause in the middle of an event, between a clock read and its use. */
+  STALL,
+  PARTITION,
+  ONE_WAY_PARTITION,
+  /** Two sites cannot reach each other, while both reach the third. */
+  SITE_LINK_FAILURE,
+  /** Nodes lose the other nodes, but routers still reach them. */
+  NODE_ONLY_PARTITION,
+  /** A position clock leaps ahead of all others, as if it had drifted through a long partition. */
+  CLOCK_JUMP,
+  DELAY,
+  CONNECTION_RESET,
+  DUPLICATION,
+  SLOW_DISK,
+  FULL_DISK,
+  ENGINE_STALL,
+  APPLY_LAG,
+  OLD_DISK,
+  EMPTY_DISK,
+  CORRUPT_LOG,
+  /** Two copies fall behind, and then share a partition with a third that has lost its disk. */
+  DISK_LOSS_IN_QUORUM,
+  PRIMARY_TRANSFER,
+  RESOLVE_DELAY,
+  /** A router or a primary dies, pauses or is cut off just after it sends a commit message. */
+  COMMIT_STEP;
+
+  public String getCounterName() {
+    return "simulation_fault_" + name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,237 @@
+package io.cellgate.simulation.fault;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.simulation.cluster.Member;
+import io.cellgate.simulation.cluster.SimulatedCluster;
+import io.cellgate.simulation.cluster.SimulatedNode;
+import io.cellgate.simulation.cluster.SimulatedNode.DataDirectory;
+import io.cellgate.simulation.cluster.SimulatedRouter;
+import io.cellgate.simulation.runtime.Machine;
+import io.cellgate.simulation.runtime.Scheduler;
+import io.cellgate.simulation.runtime.SimulatedNetwork;
+import io.cellgate.transport.Service;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+
+/** Starts single faults. The result of each ends it. */
+final class Faults {
+  /** Three lost disks can lose a committed entry, which no protocol can prevent. */
+  private static final int MAX_COPIES_MISSING_DATA = 2;
+
+  private final SimulatedCluster cluster;
+  private final SimulatedNetwork network;
+  private final Scheduler scheduler;
+  private final RandomGenerator random;
+  private final TargetChooser targets;
+
+  Faults(SimulatedCluster cluster, Scheduler scheduler, RandomGenerator random) {
+    this.cluster = cluster;
+    this.network = cluster.getNetwork();
+    this.scheduler = scheduler;
+    this.random = random;
+    this.targets = new TargetChooser(cluster, random);
+  }
+
+  /** Starts a fault that the caller will end after about {@code durationNanos}. */
+  Cancellable start(FaultKind kind, long durationNanos) {
+    return switch (kind) {
+      case CRASH -> applyToEach(targets.drawMembers(), member -> stop(member, false));
+      case POWER_LOSS -> applyToEach(targets.drawMembers(), member -> stop(member, true));
+      case PAUSE -> applyToEach(targets.drawMembers(), Member::pause);
+      case STALL -> stall(targets.drawElement(targets.drawMembers()), durationNanos);
+      case PARTITION -> cluster.isolate(traceTargets(targets.drawMembers()));
+      case ONE_WAY_PARTITION -> network.partition(drawOneWayLinks());
+      case SITE_LINK_FAILURE -> cutSiteLink();
+      case NODE_ONLY_PARTITION -> partitionNodes(targets.drawNodes());
+      case CLOCK_JUMP ->
+          applyToEach(List.of(targets.drawElement(targets.drawMembers())), this::advanceClock);
+      case DELAY ->
+          network.delay(drawOneWayLinks(), MILLISECONDS.toNanos(25L << random.nextInt(7)));
+      case CONNECTION_RESET -> resetConnections();
+      case DUPLICATION -> duplicateMessages();
+      case SLOW_DISK -> applyToEach(targets.drawNodes(), this::slowDisk);
+      case FULL_DISK -> applyToEach(targets.drawNodes(), node -> fillDisk(node.getData()));
+      case ENGINE_STALL -> applyToEach(targets.drawNodes(), node -> stallEngine(node.getData()));
+      case APPLY_LAG -> applyToEach(targets.drawNodes(), this::delayApply);
+      case OLD_DISK -> applyToEach(targets.drawNodes(), this::restoreLater);
+      case EMPTY_DISK -> applyToEach(targets.drawNodes(), this::wipe);
+      case CORRUPT_LOG ->
+          applyToEach(targets.drawCopies(1), node -> loseData(node, node::corruptLog));
+      case DISK_LOSS_IN_QUORUM -> loseDiskInQuorum(durationNanos);
+      case PRIMARY_TRANSFER -> applyToEach(List.of(targets.drawPrimary()), this::transferPrimary);
+      case RESOLVE_DELAY -> delayResolves(targets.drawElement(cluster.getRouters()));
+      case COMMIT_STEP -> strikeAtCommitStep(durationNanos);
+    };
+  }
+
+  private <T extends Member> Cancellable applyToEach(
+      List<T> members, Function<T, Cancellable> fault) {
+    List<Cancellable> started = traceTargets(members).stream().map(fault).toList();
+    return () -> started.forEach(Cancellable::cancel);
+  }
+
+  private <T extends Member> List<T> traceTargets(List<T> members) {
+    if (scheduler.isTracing()) {
+      scheduler.trace("fault targets " + members);
+    }
+    return members;
+  }
+
+  private static Cancellable stop(Member member, boolean losesPower) {
+    if (losesPower) {
+      member.losePower();
+    } else {
+      member.crash();
+    }
+    return member::start;
+  }
+
+  private Cancellable stall(Member member, long durationNanos) {
+    member.applyToProcess(
+        process -> process.stallAtClockRead(random.nextInt(1, 30), durationNanos));
+    return () -> member.applyToProcess(process -> process.stallAtClockRead(0, 0));
+  }
+
+  private BiPredicate<Machine, Machine> drawOneWayLinks() {
+    Set<Machine> inside = SimulatedCluster.getMachines(traceTargets(targets.drawMembers()));
+    boolean outbound = random.nextBoolean();
+    return (sender, receiver) -> inside.contains(outbound ? sender : receiver);
+  }
+
+  private Cancellable cutSiteLink() {
+    String bridge = targets.drawElement(SimulatedCluster.SITES);
+    return network.partition((sender, receiver) ->
+        !sender.getSite().equals(receiver.getSite())
+            && !sender.getSite().equals(bridge)
+            && !receiver.getSite().equals(bridge));
+  }
+
+  private Cancellable partitionNodes(List<SimulatedNode> nodes) {
+    Set<Machine> inside = SimulatedCluster.getMachines(traceTargets(nodes));
+    Set<Machine> routers = SimulatedCluster.getMachines(cluster.getRouters());
+    return network.partition((sender, receiver) ->
+        inside.contains(sender) != inside.contains(receiver)
+            && !routers.contains(sender)
+            && !routers.contains(receiver));
+  }
+
+  private Cancellable advanceClock(Member member) {
+    member.advanceClock(random.nextLong(MILLISECONDS.toNanos(100L << random.nextInt(10))));
+    return Cancellable.NONE;
+  }
+
+  private Cancellable resetConnections() {
+    network.resetConnections(drawOneWayLinks().and((_, _) -> random.nextBoolean()));
+    return Cancellable.NONE;
+  }
+
+  private Cancellable duplicateMessages() {
+    network.setDuplicationFilter((service, message) ->
+        (service == Service.REPLICATION || CommitStep.isIdempotent(message))
+            && random.nextInt(8) == 0);
+    return () -> network.setDuplicationFilter((_, _) -> false);
+  }
+
+  private Cancellable slowDisk(SimulatedNode node) {
+    node.getMachine().setDiskLatencyNanos(MILLISECONDS.toNanos(25L << random.nextInt(7)));
+    return () -> node.getMachine().setDiskLatencyNanos(cluster.getConfig().diskLatencyNanos());
+  }
+
+  private static Cancellable fillDisk(DataDirectory data) {
+    data.setFull(true);
+    return () -> data.setFull(false);
+  }
+
+  private static Cancellable stallEngine(DataDirectory data) {
+    data.engine().setStalled(true);
+    return () -> data.engine().setStalled(false);
+  }
+
+  private Cancellable delayApply(SimulatedNode node) {
+    long delayNanos = MILLISECONDS.toNanos(100L << random.nextInt(8));
+    node.execute(shardNode -> shardNode.setApplyDelay(delayNanos));
+    return () -> node.execute(shardNode -> shardNode.setApplyDelay(0));
+  }
+
+  private Cancellable restoreLater(SimulatedNode node) {
+    DataDirectory backup = node.getData().createBackup();
+    return () -> loseData(node, () -> node.replaceData(backup)).cancel();
+  }
+
+  private Cancellable wipe(SimulatedNode node) {
+    return loseData(node, () -> node.replaceData(DataDirectory.createEmpty()));
+  }
+
+  /** Stops {@code node} and runs {@code damage}, unless its shard can afford no more of that. */
+  private Cancellable loseData(SimulatedNode node, Runnable damage) {
+    long otherCount =
+        cluster.getCopies(node.getShard()).stream()
+            .filter(copy -> !copy.equals(node) && copy.isMissingData())
+            .count();
+    if (otherCount >= MAX_COPIES_MISSING_DATA) {
+      return Cancellable.NONE;
+    }
+    Cancellable restart = stop(node, random.nextBoolean());
+    scheduler.trace("fault damages the disk of " + node);
+    damage.run();
+    return restart;
+  }
+
+  private Cancellable loseDiskInQuorum(long durationNanos) {
+    List<SimulatedNode> copies = targets.drawCopies(SimulatedCluster.COPY_COUNT);
+    SimulatedNode victim = copies.get(2);
+    Cancellable restore = random.nextBoolean() ? restoreLater(victim) : () -> wipe(victim).cancel();
+    Cancellable[] partition = {partitionNodes(copies.subList(0, 2))};
+    Cancellable secondPhase =
+        scheduler.schedule(
+            durationNanos / 4,
+            () -> {
+              partition[0].cancel();
+              network.resetConnections(
+                  (machine, _) -> SimulatedCluster.getMachines(copies).contains(machine));
+              partition[0] = partitionNodes(copies.subList(0, 3));
+              restore.cancel();
+            });
+    return () -> {
+      secondPhase.cancel();
+      partition[0].cancel();
+    };
+  }
+
+  private Cancellable transferPrimary(SimulatedNode node) {
+    int copyIndex = random.nextInt(SimulatedCluster.COPY_COUNT);
+    node.execute(shardNode -> shardNode.transferPrimary(copyIndex));
+    return Cancellable.NONE;
+  }
+
+  private Cancellable delayResolves(SimulatedRouter router) {
+    router.setResolveDelay(MILLISECONDS.toNanos(50L << random.nextInt(8)));
+    return () -> router.setResolveDelay(0);
+  }
+
+  private Cancellable strikeAtCommitStep(long durationNanos) {
+    CommitStep step = targets.drawElement(List.of(CommitStep.values()));
+    List<Cancellable> repairs = new ArrayList<>();
+    repairs.add(
+        step.trigger(
+            network,
+            random.nextInt(1, 4),
+            sender -> {
+              Member member = cluster.getMember(sender.getMachine());
+              scheduler.trace("fault strikes " + member + " at " + step);
+              switch (random.nextInt(5)) {
+                case 0, 1 -> repairs.add(stop(member, random.nextBoolean()));
+                case 2 -> repairs.add(cluster.isolate(List.of(member)));
+                case 3 -> repairs.add(member.pause());
+                default -> sender.stall(durationNanos);
+              }
+            }));
+    return () -> repairs.forEach(Cancellable::cancel);
+  }
+}

@@ -1,0 +1,62 @@
+package io.cellgate.simulation.fault;
+
+import io.cellgate.simulation.cluster.Member;
+import io.cellgate.simulation.cluster.SimulatedCluster;
+import io.cellgate.simulation.cluster.SimulatedNode;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** Draws the processes that a fault hits: from one copy up to the whole cluster. */
+final class TargetChooser {
+  private final SimulatedCluster cluster;
+  private final RandomGenerator random;
+
+  TargetChooser(SimulatedCluster cluster, RandomGenerator random) {
+    this.cluster = cluster;
+    this.random = random;
+  }
+
+  List<? extends Member> drawMembers() {
+    return switch (random.nextInt(16)) {
+      case 0, 1, 2 -> List.of(drawElement(cluster.getNodes()));
+      case 3, 4, 5, 6 -> List.of(drawPrimary());
+      case 7, 8 -> List.of(drawElement(cluster.getRouters()));
+      case 9 -> List.of(drawPrimary(), drawElement(cluster.getRouters()));
+      case 10, 11 -> drawCopies(random.nextInt(2, SimulatedCluster.COPY_COUNT + 1));
+      case 12, 13, 14 -> cluster.getMembers(drawElement(SimulatedCluster.SITES));
+      default -> cluster.getMembers();
+    };
+  }
+
+  List<SimulatedNode> drawNodes() {
+    return drawMembers().stream()
+        .filter(SimulatedNode.class::isInstance)
+        .map(SimulatedNode.class::cast)
+        .toList();
+  }
+
+  /** Returns {@code count} copies of one shard, in random order. */
+  List<SimulatedNode> drawCopies(int count) {
+    List<SimulatedNode> copies = new ArrayList<>(cluster.getCopies(drawShard()));
+    Collections.shuffle(copies, random);
+    return copies.subList(0, count);
+  }
+
+  SimulatedNode drawPrimary() {
+    int shard = drawShard();
+    SimulatedNode primary = cluster.findPrimary(shard);
+    return primary != null ? primary : drawElement(cluster.getCopies(shard));
+  }
+
+  <T> T drawElement(List<T> elements) {
+    return elements.get(random.nextInt(elements.size()));
+  }
+
+  /** Favors the first shards, as the workload does. */
+  private int drawShard() {
+    int shardCount = cluster.getConfig().shardCount();
+    return random.nextInt(random.nextBoolean() ? shardCount : Math.min(shardCount, 4));
+  }
+}

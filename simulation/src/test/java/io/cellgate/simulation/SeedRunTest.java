@@ -1,0 +1,55 @@
+package io.cellgate.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellgate.simulation.fault.FaultKind;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The fixed, quick set of seeds. bin/simulate runs any other range. */
+final class SeedRunTest {
+  private static final int SEED_COUNT = 200;
+
+  @Test
+  void fixedSeedsPass() {
+    List<SeedRun.Result> results =
+        IntStream.rangeClosed(1, SEED_COUNT)
+            .parallel()
+            .mapToObj(seed -> SeedRun.run(seed, SeedRun.RANDOM_SHARD_COUNT, null))
+            .toList();
+    results.forEach(SeedRunTest::assertPassed);
+
+    // The seeds prove little unless they reach every fault and every rare mechanism.
+    Map<String, Long> totals = new TreeMap<>();
+    results.forEach(
+        result -> result.counters().forEach((name, value) -> totals.merge(name, value, Long::sum)));
+    totals.values().removeIf(total -> total == 0);
+    assertThat(totals.keySet())
+        .containsAll(Arrays.stream(FaultKind.values()).map(FaultKind::getCounterName).toList())
+        .contains("replication_snapshot_sent_bytes_total");
+  }
+
+  @Test
+  void clusterOf1280NodesPasses() {
+    assertPassed(SeedRun.run(1, 256, null));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void seedReplaysExactlyWithOrWithoutTrace(long seed) {
+    SeedRun.Result first = SeedRun.run(seed, SeedRun.RANDOM_SHARD_COUNT, null);
+    assertThat(SeedRun.run(seed, SeedRun.RANDOM_SHARD_COUNT, _ -> {})).isEqualTo(first);
+  }
+
+  private static void assertPassed(SeedRun.Result result) {
+    if (result.failure() != null) {
+      throw new AssertionError("Seed " + result.seed() + " failed", result.failure());
+    }
+  }
+}

@@ -1,0 +1,189 @@
+package io.cellgate.simulation.scenario;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellgate.core.error.ClusterError;
+import io.cellgate.simulation.cluster.Member;
+import io.cellgate.simulation.fault.CommitStep;
+import io.cellgate.simulation.runtime.Machine;
+import io.cellgate.simulation.runtime.SimulatedProcess;
+import io.cellgate.simulation.workload.Operation.Kind;
+import io.cellgate.simulation.workload.Row;
+import io.cellgate.simulation.workload.SessionPlan;
+import io.cellgate.simulation.workload.SessionPlan.Mode;
+import io.cellgate.simulation.workload.SessionRecord;
+import io.cellgate.simulation.workload.SessionRecord.Outcome;
+import io.cellgate.simulation.workload.Statement;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Ways in which other databases split, lost or repeated a commit. */
+final class CommitScenarioTest extends Scenario {
+  @ParameterizedTest
+  @CsvSource({"EXECUTE, 2, 0", "PREPARE, 1, 0", "PREPARE, 2, 1", "RESOLVE, 1, 1", "RESOLVE, 2, 1"})
+  void participantsFinishWithoutTheirRouter(CommitStep step, int count, int expectedWriteCount) {
+    strikeAt(step, count, SimulatedProcess::kill);
+    start("a", planWrite(X, Y));
+    runForMillis(500);
+
+    assertThat(getRouter("a").findGateway()).isNull();
+    assertThat(countCommittedWrites(X, Y)).containsOnly(expectedWriteCount);
+  }
+
+  /** CockroachDB advisory 104309. */
+  @Test
+  void recordMissingOnALaggingCopyIsNotAnAbort() {
+    cluster.getCopies(1).forEach(copy -> delayApply(copy, 3));
+    runForMillis(100);
+    strikeAt(CommitStep.PREPARE, 2, SimulatedProcess::kill);
+    start("a", planWrite(X, Y));
+    runForMillis(2500);
+    assertThat(getRouter("a").findGateway()).isNull();
+    heal();
+
+    assertThat(countCommittedWrites(X, Y)).containsExactly(1, 1);
+  }
+
+  /** CockroachDB advisory 131639. */
+  @Test
+  void outcomeOutlivesItsRetentionWhileAParticipantCannotResolve() {
+    strikeAt(CommitStep.RESOLVE, 1, _ -> cluster.getCopies(1).forEach(Member::losePower));
+    assertThat(run("a", planWrite(X, Y)).getOutcome()).isEqualTo(Outcome.COMMITTED);
+    for (int second = 0; second < 30; second++) {
+      run("a", planWrite(new Row(0, 2)));
+      runForMillis(1000);
+    }
+    heal();
+
+    assertThat(countCommittedWrites(X, Y)).containsExactly(1, 1);
+  }
+
+  /** cockroachdb/cockroach#48301 and #75601. */
+  @Test
+  void routerThatHearsNoAnswerDoesNotRollBack() {
+    Machine router = getRouter("a").getMachine();
+    strikeAt(
+        CommitStep.PREPARE,
+        2,
+        _ -> addFault(cluster.getNetwork().partition((_, receiver) -> receiver.equals(router))));
+
+    assertFailedWith(run("a", planWrite(X, Y)), ClusterError.OUTCOME_UNKNOWN);
+    assertThat(countCommittedWrites(X, Y)).containsExactly(1, 1);
+  }
+
+  /** cockroachdb/cockroach#46596. */
+  @Test
+  void repeatedCommitMessagesApplyOnce() {
+    cluster.getNetwork().setDuplicationFilter((_, message) -> CommitStep.isIdempotent(message));
+    for (int round = 0; round < 10; round++) {
+      assertThat(run("a", planWrite(X, Y)).getError()).isNull();
+      assertThat(
+              run("b", SessionPlan.create(Mode.COMMIT, Statement.create(Kind.APPEND, X)))
+                  .getError())
+          .isNull();
+    }
+    runForMillis(5000);
+
+    assertThat(countCommittedWrites(X, Y)).containsExactly(20, 10);
+  }
+
+  /** cockroachdb/cockroach#62810. */
+  @Test
+  void prepareAfterTheFenceCannotReviveTheTransaction() {
+    strikeAt(CommitStep.PREPARE, 1, router -> router.stall(MILLISECONDS.toNanos(1500)));
+
+    assertThat(run("a", planWrite(X, Y)).getOutcome()).isEqualTo(Outcome.NOT_COMMITTED);
+    assertThat(countCommittedWrites(X, Y)).containsExactly(0, 0);
+  }
+
+  @Test
+  void routerThatWakesAfterTheHorizonDoesNotReportARollback() {
+    strikeAt(CommitStep.PREPARE, 2, router -> router.stall(SECONDS.toNanos(25)));
+    SessionRecord write = start("a", planWrite(X, Y));
+    runForMillis(26_000);
+    simulation.waitForSessions();
+
+    assertThat(write.getOutcome()).isNotEqualTo(Outcome.NOT_COMMITTED);
+    assertThat(countCommittedWrites(X, Y)).containsExactly(1, 1);
+  }
+
+  /** vitessio/vitess#7446, #17018 and #20676. */
+  @Test
+  void writeThatReachedOnlyOneSiteIsNeverVisible() {
+    addFault(cluster.isolate(cluster.getMembers("a")));
+    SessionRecord write = start("a", planWrite(X));
+    runForMillis(100);
+    List<SessionRecord> reads =
+        Stream.of(Mode.CUT, Mode.LONG_SNAPSHOT, Mode.COMMIT)
+            .map(mode -> start("a", planRead(mode, X)))
+            .toList();
+    simulation.waitForSessions();
+
+    assertFailedWith(write, ClusterError.OUTCOME_UNKNOWN);
+    assertThat(reads)
+        .flatMap(SessionRecord::getObservations)
+        .isNotEmpty()
+        .allMatch(read -> read.writeIds().length == 0);
+    assertThat(countCommittedWrites(X)).containsExactly(0);
+  }
+
+  /** tikv/tikv#13930. */
+  @Test
+  void inDoubtTransactionBlocksOnlyItsOwnRows() {
+    Row otherRow = new Row(0, 2);
+    strikeAt(CommitStep.PREPARE, 2, _ -> cluster.getCopies(1).forEach(Member::losePower));
+    start("a", planWrite(X, Y));
+    runForMillis(6000);
+    long token = run("b", planWrite(otherRow)).getPosition();
+
+    assertThat(countSeenWrites(run("b", planRead(Mode.CUT, otherRow).withToken(token))))
+        .containsExactly(1);
+    assertFailedWith(run("b", planRead(Mode.CUT, X).withToken(token)), ClusterError.NOT_FRESH);
+  }
+
+  /** Jepsen's analysis of TiDB 2.1.7. */
+  @Test
+  void transactionWhoseReadChangedIsNotReplayed() {
+    SessionRecord slow =
+        start(
+            "a",
+            SessionPlan.create(
+                Mode.COMMIT,
+                Statement.create(Kind.GET, X),
+                Statement.create(Kind.APPEND, X, Y).withDelay(SECONDS.toNanos(1))));
+    runForMillis(200);
+    run("b", planWrite(X));
+    simulation.waitForSessions();
+
+    assertFailedWith(slow, ClusterError.CONFLICT);
+    assertThat(countCommittedWrites(X, Y)).containsExactly(1, 0);
+  }
+
+  @Test
+  void deadlockAcrossShardsAbortsOneTransactionPromptly() {
+    long delayNanos = MILLISECONDS.toNanos(200);
+    SessionRecord first =
+        start(
+            "a",
+            SessionPlan.create(
+                Mode.COMMIT,
+                Statement.create(Kind.APPEND, X),
+                Statement.create(Kind.APPEND, Y).withDelay(delayNanos)));
+    SessionRecord second =
+        start(
+            "b",
+            SessionPlan.create(
+                Mode.COMMIT,
+                Statement.create(Kind.APPEND, Y),
+                Statement.create(Kind.APPEND, X).withDelay(delayNanos)));
+    runForMillis(1500);
+
+    assertFailedWith(first.isSuccessful() ? second : first, ClusterError.CONFLICT);
+    assertThat(countCommittedWrites(X, Y)).containsExactly(1, 1);
+  }
+}

@@ -1,0 +1,162 @@
+package io.cellgate.simulation.scenario;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.shard.Cluster;
+import io.cellgate.node.NodeStatus;
+import io.cellgate.simulation.cluster.Member;
+import io.cellgate.simulation.cluster.SimulatedCluster;
+import io.cellgate.simulation.cluster.SimulatedNode;
+import io.cellgate.simulation.cluster.SimulatedNode.DataDirectory;
+import io.cellgate.simulation.runtime.Machine;
+import io.cellgate.simulation.workload.Operation.Kind;
+import io.cellgate.simulation.workload.SessionPlan;
+import io.cellgate.simulation.workload.SessionPlan.Mode;
+import io.cellgate.simulation.workload.SessionRecord;
+import io.cellgate.simulation.workload.Statement;
+import io.cellgate.transport.protocol.Reply;
+import io.cellgate.transport.protocol.Request;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Ways in which other databases answered from, or waited for, a copy that was not fit for it. */
+final class ReplicaScenarioTest extends Scenario {
+  /** CockroachDB advisory 64325. */
+  @Test
+  void copyWhoseStateWasReplacedDoesNotAnswerAnOlderCut() {
+    SimulatedNode replica = getCopy(0, 4);
+    long position = run("a", planWrite(X)).getPosition();
+    runForMillis(500);
+    assertThat(readDirectly(replica, position, Request.Pin.UNCHECKED))
+        .isInstanceOf(Reply.Rows.class);
+    isolateFromPeers(replica);
+    run("a", planWrite(X));
+    runForMillis(15_000);
+    heal();
+    simulation.waitUntilIdle();
+
+    assertThat(cluster.getCounters().getValues().get("replication_snapshot_sent_bytes_total"))
+        .isPositive();
+    assertThat(readDirectly(replica, position, Request.Pin.UNCHECKED))
+        .isNotInstanceOf(Reply.Rows.class);
+  }
+
+  /** yugabyte/yugabyte-db#456. */
+  @Test
+  void restartedCopyAnswersNothingFromItsFlushedFilesAlone() {
+    SimulatedNode replica = getCopy(0, 4);
+    runForMillis(10_000);
+    long position = run("a", planWrite(X)).getPosition();
+    runForMillis(500);
+    isolateFromPeers(replica);
+    replica.crash();
+    replica.start();
+    runForMillis(100);
+
+    assertThat(readDirectly(replica, position, Cluster.MAX_STALENESS_NANOS))
+        .isNotInstanceOf(Reply.Rows.class);
+    assertThat(
+            readDirectly(
+                replica, replica.findStatus().closedPosition(), Cluster.MAX_STALENESS_NANOS))
+        .isNotInstanceOf(Reply.Rows.class);
+  }
+
+  /** yugabyte/yugabyte-db#4868. */
+  @Test
+  void copyThatHearsItsPrimaryButAppliesLateIsNotFresh() {
+    SimulatedNode replica = getCopy(0, 4);
+    delayApply(replica, 20);
+    run("a", planWrite(X));
+    runForMillis(6000);
+
+    assertThat(
+            readDirectly(
+                replica, replica.findStatus().closedPosition(), Cluster.MAX_STALENESS_NANOS))
+        .isNotInstanceOf(Reply.Rows.class);
+  }
+
+  /** yugabyte/yugabyte-db#11593. */
+  @Test
+  void cutOffSiteRefusesReadsInsteadOfHanging() {
+    addFault(cluster.isolate(cluster.getMembers("c")));
+    runForMillis(5000);
+    SessionRecord read = run("c", planRead(Mode.CUT, X));
+
+    assertFailedWith(read, ClusterError.NOT_FRESH);
+    assertThat(getDurationMillis(read)).isLessThan(5000);
+  }
+
+  /** vitessio/vitess#18685. */
+  @Test
+  void primaryStepsDownWithoutAnyReplica() {
+    cluster.getCopies(0).subList(1, SimulatedCluster.COPY_COUNT).forEach(Member::losePower);
+    start("a", planWrite(X));
+    runForMillis(2000);
+
+    assertThat(getCopy(0, 0).findStatus().role()).isEqualTo(NodeStatus.Role.REPLICA);
+  }
+
+  /** tikv/tikv#15999. */
+  @Test
+  void slowOnlyCopyOfASiteStallsNoRead() {
+    delayApply(getCopy(0, 4), 20);
+    for (int round = 0; round < 20; round++) {
+      run("a", planWrite(X, Y));
+      SessionRecord read = run("c", planRead(Mode.CUT, X, Y));
+      assertThat(read.getError()).isNull();
+      assertThat(getDurationMillis(read)).isLessThan(500);
+      runForMillis(300);
+    }
+  }
+
+  /** pingcap/tidb#57874. */
+  @Test
+  void longSnapshotThatStartsSlowlyOutlivesTheHistory() {
+    long token = run("a", planWrite(X, Y)).getPosition();
+    Statement lateRead = Statement.create(Kind.GET, X, Y).withDelay(SECONDS.toNanos(25));
+    SessionRecord snapshot =
+        start("c", SessionPlan.create(Mode.LONG_SNAPSHOT, lateRead).withToken(token));
+    runForMillis(1000);
+    run("a", planWrite(X, Y));
+    simulation.waitForSessions();
+
+    assertThat(countSeenWrites(snapshot)).containsExactly(1, 1);
+  }
+
+  /** camunda/camunda#30290. */
+  @Test
+  void emptyDiskGivesCopiesThatMissedAWriteNoQuorum() {
+    List<SimulatedNode> copies = cluster.getCopies(0);
+    addFault(cluster.isolate(copies.subList(3, 5)));
+    runForMillis(3000);
+    assertThat(run("a", planWrite(X)).getError()).isNull();
+    heal();
+    addFault(cluster.isolate(copies.subList(0, 2)));
+    copies.get(2).replaceData(DataDirectory.createEmpty());
+    copies.get(2).start();
+    runForMillis(10_000);
+
+    assertThat(cluster.findPrimary(0)).isNull();
+    heal();
+    assertThat(countCommittedWrites(X)).containsExactly(1);
+  }
+
+  @Test
+  void deposedPrimaryAnswersNoPrimaryRead() {
+    isolateFromPeers(getCopy(0, 0));
+    Machine router = getRouter("a").getMachine();
+    addFault(
+        cluster
+            .getNetwork()
+            .partition((sender, receiver) ->
+                receiver.equals(router) && !sender.equals(getCopy(0, 0).getMachine())));
+    for (int round = 0; round < 100; round++) {
+      start("a", planRead(Mode.ROLLBACK, X));
+      start("b", planWrite(X));
+      runForMillis(20);
+    }
+    assertThat(cluster.findPrimary(0)).isNotEqualTo(getCopy(0, 0));
+  }
+}

@@ -1,0 +1,187 @@
+package io.cellgate.simulation.scenario;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.node.NodeLimits;
+import io.cellgate.replication.ReplicationOptions;
+import io.cellgate.simulation.Simulation;
+import io.cellgate.simulation.cluster.ClusterConfig;
+import io.cellgate.simulation.cluster.Member;
+import io.cellgate.simulation.cluster.SimulatedCluster;
+import io.cellgate.simulation.cluster.SimulatedNode;
+import io.cellgate.simulation.cluster.SimulatedRouter;
+import io.cellgate.simulation.fault.CommitStep;
+import io.cellgate.simulation.runtime.Machine;
+import io.cellgate.simulation.runtime.Scheduler;
+import io.cellgate.simulation.runtime.SimulatedProcess;
+import io.cellgate.simulation.workload.ListProgram;
+import io.cellgate.simulation.workload.Operation.Kind;
+import io.cellgate.simulation.workload.Row;
+import io.cellgate.simulation.workload.SessionPlan;
+import io.cellgate.simulation.workload.SessionPlan.Mode;
+import io.cellgate.simulation.workload.SessionRecord;
+import io.cellgate.simulation.workload.Statement;
+import io.cellgate.transport.protocol.Reply;
+import io.cellgate.transport.protocol.Request;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+
+/**
+ * A cluster of two shards for one scripted fault. Shard 0 has copies in the sites a, b, a, b, c and
+ * shard 1 in b, c, b, c, a; the first of each is its primary. After each test the faults end and
+ * all invariants are checked.
+ */
+abstract class Scenario {
+  static final Row X = new Row(0, 0);
+  static final Row Y = new Row(1, 0);
+
+  final Scheduler scheduler = new Scheduler(null);
+  final Simulation simulation = new Simulation(createConfig(), scheduler, new SplittableRandom(1));
+  final SimulatedCluster cluster = simulation.getCluster();
+  private final List<Cancellable> faults = new ArrayList<>();
+
+  /** Keeps no old log and forgets outcomes early, so that seconds of outage cross both limits. */
+  private static ClusterConfig createConfig() {
+    ClusterConfig config = ClusterConfig.createDefault(2);
+    ReplicationOptions log = config.replication();
+    NodeLimits limits = config.nodeLimits();
+    return config.withLimits(
+        new ReplicationOptions(
+            log.idleIntervalNanos(),
+            log.failbackDelayNanos(),
+            1 << 10,
+            0,
+            log.cachedBytes(),
+            log.catchUpBytesPerSecond()),
+        new NodeLimits(
+            limits.historyNanos(),
+            limits.maxPinnedHistoryNanos(),
+            limits.historyBytes(),
+            limits.maxTransactionBytes(),
+            limits.maxWaitingReads(),
+            limits.maxFrozenCuts(),
+            SECONDS.toNanos(2),
+            limits.inDoubtTimeoutNanos(),
+            SECONDS.toNanos(1)));
+  }
+
+  @BeforeEach
+  void startCluster() {
+    simulation.start();
+    simulation.writeToEveryShard(cluster.getGateways());
+    runForMillis(1000);
+  }
+
+  @AfterEach
+  void checkInvariants() {
+    heal();
+    simulation.checkRecoveredCluster();
+  }
+
+  void addFault(Cancellable fault) {
+    faults.add(fault);
+  }
+
+  void heal() {
+    faults.forEach(Cancellable::cancel);
+    faults.clear();
+    cluster.getMembers().forEach(Member::start);
+  }
+
+  void runForMillis(long millis) {
+    scheduler.runFor(MILLISECONDS.toNanos(millis));
+  }
+
+  SimulatedRouter getRouter(String site) {
+    return cluster.getRouters().get(SimulatedCluster.SITES.indexOf(site));
+  }
+
+  SimulatedNode getCopy(int shard, int copyIndex) {
+    return cluster.getCopies(shard).get(copyIndex);
+  }
+
+  void delayApply(SimulatedNode copy, long seconds) {
+    copy.execute(node -> node.setApplyDelay(SECONDS.toNanos(seconds)));
+    addFault(() -> copy.execute(node -> node.setApplyDelay(0)));
+  }
+
+  /** Cuts {@code copy} off from the other copies of its shard, but not from routers. */
+  void isolateFromPeers(SimulatedNode copy) {
+    Set<Machine> copies = SimulatedCluster.getMachines(cluster.getCopies(copy.getShard()));
+    addFault(
+        cluster
+            .getNetwork()
+            .partition((sender, receiver) ->
+                copies.contains(sender)
+                    && copies.contains(receiver)
+                    && (sender.equals(copy.getMachine()) || receiver.equals(copy.getMachine()))));
+  }
+
+  void strikeAt(CommitStep step, int count, Consumer<SimulatedProcess> action) {
+    addFault(step.trigger(cluster.getNetwork(), count, action));
+  }
+
+  static SessionPlan planWrite(Row... rows) {
+    return SessionPlan.create(Mode.AUTOCOMMIT, Statement.create(Kind.APPEND, rows));
+  }
+
+  static SessionPlan planRead(Mode mode, Row... rows) {
+    return SessionPlan.create(mode, Statement.create(Kind.GET, rows));
+  }
+
+  SessionRecord start(String site, SessionPlan plan) {
+    return simulation.getHistory().startSession(getRouter(site).findGateway(), plan);
+  }
+
+  SessionRecord run(String site, SessionPlan plan) {
+    return simulation.runSession(getRouter(site).findGateway(), plan);
+  }
+
+  SessionRecord runUntilSuccessful(String site, SessionPlan plan) {
+    return simulation
+        .runUntilSuccessful(List.of(getRouter(site).findGateway()), List.of(plan))
+        .getFirst();
+  }
+
+  /** Returns how many writes each row has on its primary. */
+  List<Integer> countCommittedWrites(Row... rows) {
+    return countSeenWrites(runUntilSuccessful("c", planRead(Mode.COMMIT, rows)));
+  }
+
+  static List<Integer> countSeenWrites(SessionRecord session) {
+    assertThat(session.getError()).isNull();
+    return session.getObservations().stream().map(read -> read.writeIds().length).toList();
+  }
+
+  /** Asks {@code copy} for all its rows at {@code position}, as a confused router could. */
+  Reply readDirectly(SimulatedNode copy, long position, long maxStalenessNanos) {
+    List<Reply> replies = new ArrayList<>();
+    Request.Pin pin = new Request.Pin(position, maxStalenessNanos, SECONDS.toNanos(1));
+    getRouter(copy.getMachine().getSite())
+        .call(
+            copy, new Request.Read(pin, ListProgram.createFullScan(copy.getShard())), replies::add);
+    simulation.waitUntilSolved(() -> replies.isEmpty() ? copy + " does not answer" : null);
+    return replies.getFirst();
+  }
+
+  static void assertFailedWith(SessionRecord session, ClusterError... errors) {
+    assertThat(session.getError()).as("the error of %s", session).isNotNull();
+    assertThat(session.getError().getCode())
+        .isIn(Arrays.stream(errors).map(ClusterError::getCode).toList());
+  }
+
+  static long getDurationMillis(SessionRecord session) {
+    return TimeUnit.NANOSECONDS.toMillis(session.getEndTime() - session.getStartTime());
+  }
+}

@@ -1,0 +1,164 @@
+package io.cellgate.simulation.workload;
+
+import static io.cellgate.simulation.workload.SessionRecord.Outcome.COMMITTED;
+import static io.cellgate.simulation.workload.SessionRecord.Outcome.NOT_COMMITTED;
+import static io.cellgate.simulation.workload.SessionRecord.Outcome.UNKNOWN;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cellgate.simulation.check.HistoryInvariant;
+import io.cellgate.simulation.check.VersionOrder;
+import io.cellgate.simulation.runtime.InvariantViolation;
+import io.cellgate.simulation.workload.SessionPlan.Mode;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Each checker rejects a minimal history with its anomaly. Times are in seconds. */
+final class HistoryInvariantTest {
+  private static final Row X = new Row(0, 0);
+  private static final Row Y = new Row(1, 0);
+
+  private final List<SessionRecord> sessions = new ArrayList<>();
+  private final Map<Row, List<SessionRecord>> finalWriters = new LinkedHashMap<>();
+
+  @Test
+  void acceptsStaleReadWithinBoundAndUnknownOutcomes() {
+    SessionRecord first = commit(0, 10, X, Y);
+    SessionRecord second = commit(1, 20, X);
+    second.outcome = UNKNOWN;
+    commit(1, 30, Y).outcome = UNKNOWN;
+    finalWriters.get(Y).removeLast();
+    SessionRecord reader = start(Mode.CUT, 4, 10, 15);
+    read(reader, X, first);
+    read(reader, Y, first);
+    check();
+  }
+
+  @Test
+  void rejectsLostWrite() {
+    commit(0, 10, X);
+    finalWriters.clear();
+    assertViolates("AcknowledgedWritesSurvive");
+  }
+
+  @Test
+  void rejectsEffectOfDefiniteError() {
+    commit(0, 10, X).outcome = NOT_COMMITTED;
+    assertViolates("DefiniteErrorsHaveNoEffect");
+  }
+
+  @Test
+  void rejectsWriteAppliedTwice() {
+    SessionRecord writer = commit(0, 10, X);
+    finalWriters.get(X).add(writer);
+    assertViolates("ExactlyOnce");
+  }
+
+  @Test
+  void rejectsReadOfDiscardedWrite() {
+    SessionRecord writer = commit(0, 10, X);
+    writer.outcome = UNKNOWN;
+    finalWriters.clear();
+    read(start(Mode.CUT, 1, 0, 10), X, writer);
+    assertViolates("ReadsSeeOnlyCommittedWrites");
+  }
+
+  @Test
+  void rejectsFracturedRead() {
+    SessionRecord writer = commit(0, 10, X, Y);
+    SessionRecord reader = start(Mode.CUT, 1, 0, 10);
+    read(reader, X, writer);
+    read(reader, Y);
+    assertViolates("AtomicVisibility");
+  }
+
+  @Test
+  void rejectsReadBelowToken() {
+    commit(0, 10, X);
+    read(start(Mode.CUT, 1, 10, 10), X);
+    assertViolates("TokenOrder");
+  }
+
+  @Test
+  void rejectsReadStalerThanBound() {
+    commit(0, 10, X);
+    read(start(Mode.CUT, 6, 0, 5), X);
+    assertViolates("BoundedStaleness");
+  }
+
+  @Test
+  void rejectsStalePrimaryRead() {
+    commit(0, 10, X);
+    read(start(Mode.ROLLBACK, 1, 0, 5), X);
+    assertViolates("PrimaryReadRecency");
+  }
+
+  @Test
+  void rejectsLongFork() {
+    SessionRecord writerOfX = commit(0, 10, X);
+    SessionRecord writerOfY = commit(0, 10, Y);
+    SessionRecord first = start(Mode.CUT, 1, 0, 10);
+    read(first, X, writerOfX);
+    read(first, Y);
+    SessionRecord second = start(Mode.CUT, 1, 0, 10);
+    read(second, X);
+    read(second, Y, writerOfY);
+    assertViolates("SnapshotIsolation");
+  }
+
+  @Test
+  void rejectsCutThatOmitsCommitBelowItsPosition() {
+    commit(0, 10, X);
+    read(start(Mode.CUT, 1, 0, 10), X);
+    assertViolates("ConsistentCut");
+  }
+
+  private SessionRecord start(Mode mode, int time, long token, long position) {
+    SessionRecord session =
+        new SessionRecord(
+            sessions.size(),
+            "router",
+            SessionPlan.create(mode).withToken(token),
+            SECONDS.toNanos(time));
+    session.endTime = session.getStartTime();
+    session.position = position;
+    sessions.add(session);
+    return session;
+  }
+
+  private SessionRecord commit(int time, long position, Row... rows) {
+    SessionRecord session = start(Mode.COMMIT, time, 0, position);
+    session.outcome = COMMITTED;
+    for (Row row : rows) {
+      session.writes.put(getWriteId(session, row), row);
+      finalWriters.computeIfAbsent(row, _ -> new ArrayList<>()).add(session);
+    }
+    return session;
+  }
+
+  private static void read(SessionRecord reader, Row row, SessionRecord... writers) {
+    int[] writeIds = Arrays.stream(writers).mapToInt(writer -> getWriteId(writer, row)).toArray();
+    reader.observations.add(
+        new Observation(row, writeIds, Operation.Kind.GET, reader.getStartTime()));
+  }
+
+  private static int getWriteId(SessionRecord session, Row row) {
+    return session.getId() * SessionRecord.WRITE_IDS_PER_SESSION + row.shard();
+  }
+
+  private void check() {
+    SessionRecord audit = start(Mode.ROLLBACK, 100, 0, 100);
+    finalWriters.forEach((row, writers) -> read(audit, row, writers.toArray(SessionRecord[]::new)));
+    HistoryInvariant.checkAll(new VersionOrder(sessions, audit));
+  }
+
+  private void assertViolates(String invariant) {
+    assertThatThrownBy(this::check)
+        .isInstanceOf(InvariantViolation.class)
+        .hasMessageStartingWith(invariant + ": ");
+  }
+}
