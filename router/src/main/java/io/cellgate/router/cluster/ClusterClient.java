@@ -76,7 +76,9 @@ public final class ClusterClient implements Cluster {
 
   @Override
   public long chooseCut(long minPosition) {
-    return Math.max(monitor.getSiteCut(), minPosition);
+    // Before the first reports the site cut is 0, which sessions take for "no cut chosen yet".
+    long siteCut = Math.max(monitor.getSiteCut(), monitor.getTopology().getInitialPosition());
+    return Math.max(siteCut, minPosition);
   }
 
   @Override
