@@ -32,6 +32,7 @@ final class PrimaryTransaction implements Transaction {
   private final long lockWaitTimeoutNanos;
   private final TransactionId id;
   private final Map<Integer, Participant> participants = new TreeMap<>();
+  private final ProbeFilter probeFilter = new ProbeFilter();
   private long snapshot;
   private long position;
   private int nextBatch;
@@ -159,7 +160,7 @@ final class PrimaryTransaction implements Transaction {
       abort(
           ClusterError.CONFLICT.toException(
               "Deadlock found when trying to get lock; try restarting transaction"));
-    } else {
+    } else if (probeFilter.shouldForward(probe.initiator(), client.getLoop().nanoTime())) {
       running.requests.forEach(request -> getParticipant(request.shard()).send(probe));
     }
   }
