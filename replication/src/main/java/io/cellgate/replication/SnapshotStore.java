@@ -23,7 +23,8 @@ public interface SnapshotStore {
 
   /** An image that is being received. One operation is outstanding at a time. */
   interface Sink {
-    void writeChunk(byte[] chunk, Runnable onWritten);
+    /** Passes false to {@code onResult} if the disk is full. The caller must then abort. */
+    void writeChunk(byte[] chunk, Consumer<Boolean> onResult);
 
     /**
      * Replaces the state with the image, atomically and durably. The state machine pulls no entry

@@ -9,8 +9,7 @@ import java.util.List;
  * holds some prefix of the batches written, at least those before the last completed {@link
  * #flush}. Unless a method says otherwise it runs on the event loop and does not wait for the disk
  * to sync. A read or write that finds damaged data throws {@link EngineCorruptedException}. On a
- * full disk, the blocking methods throw {@link java.io.UncheckedIOException}: a flush can be
- * retried, and an import must be aborted.
+ * full disk, the blocking methods throw {@link java.io.UncheckedIOException}: each can be retried.
  */
 public interface Engine extends KeyValueReader, AutoCloseable {
   /**

@@ -1,5 +1,7 @@
 package io.cellgate.node.state;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.runtime.EventLoop;
@@ -9,14 +11,19 @@ import io.cellgate.replication.EntryId;
 import io.cellgate.replication.SnapshotStore;
 import io.cellgate.storage.Engine;
 import io.cellgate.storage.Write;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Sends the engine's whole state to a copy that is too far behind, and installs such a state. */
 public final class StateTransfer implements SnapshotStore {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StateTransfer.class);
+  private static final long INSTALL_RETRY_DELAY_NANOS = SECONDS.toNanos(1);
   private static final int CHUNK_BYTES = 256 << 10;
   private static final byte[] END_OF_KEYS = {(byte) 0xFF, (byte) 0xFF};
 
@@ -46,6 +53,16 @@ public final class StateTransfer implements SnapshotStore {
   @Override
   public Sink openSink() {
     return new ImageSink(engine.startImport());
+  }
+
+  private static boolean tryWriteFiles(Runnable write) {
+    try {
+      write.run();
+      return true;
+    } catch (UncheckedIOException e) {
+      LOGGER.warn("Cannot write the state that the primary sent", e);
+      return false;
+    }
   }
 
   /** Runs blocking steps one at a time, and defers cleanup until no step uses the resource. */
@@ -122,28 +139,29 @@ public final class StateTransfer implements SnapshotStore {
     }
 
     @Override
-    public void writeChunk(byte[] chunk, Runnable onWritten) {
+    public void writeChunk(byte[] chunk, Consumer<Boolean> onResult) {
       runStep(
           () -> {
             List<Write> writes = new ArrayList<>();
             for (ByteReader reader = new ByteReader(chunk); reader.getRemaining() > 0; ) {
               writes.add(Write.readFrom(reader));
             }
-            replacement.add(writes);
-            return true;
+            return tryWriteFiles(() -> replacement.add(writes));
           },
-          _ -> onWritten.run());
+          onResult);
     }
 
     @Override
     public void install(Runnable onInstalled) {
       installing = true;
       runStep(
-          () -> {
-            replacement.persist();
-            return true;
-          },
-          _ -> {
+          () -> tryWriteFiles(replacement::persist),
+          persisted -> {
+            if (!persisted) {
+              // The switch may already be durable, so the only safe way on is to complete it.
+              loop.schedule(INSTALL_RETRY_DELAY_NANOS, () -> install(onInstalled));
+              return;
+            }
             replacement.activate();
             state.load();
             onInstalled.run();

@@ -104,10 +104,14 @@ public final class SnapshotReceiver {
       }
     }
 
-    private void finishWrite() {
+    private void finishWrite(boolean written) {
       sinkBusy = false;
-      acknowledge();
-      advance();
+      if (written) {
+        acknowledge();
+        advance();
+      } else {
+        close();
+      }
     }
 
     private void finishInstall() {

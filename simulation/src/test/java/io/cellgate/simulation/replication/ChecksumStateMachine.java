@@ -182,8 +182,8 @@ final class ChecksumStateMachine implements ReplicatedLog.Listener, SnapshotStor
     private boolean busy;
 
     @Override
-    public void writeChunk(byte[] chunk, Runnable onWritten) {
-      runOperation(() -> chunks.add(chunk), onWritten);
+    public void writeChunk(byte[] chunk, Consumer<Boolean> onResult) {
+      runOperation(() -> chunks.add(chunk), () -> onResult.accept(true));
     }
 
     @Override
