@@ -24,19 +24,28 @@ final class FailoverTest {
     assertThat(shard.waitUntil("a primary", () -> shard.getPrimaryIndex() == 0)).isLessThan(700);
   }
 
+  /** The extra delay stands for loaded survivors, whose logs and timers then differ. */
   @ParameterizedTest
-  @CsvSource({"40, false", "40, true", "80, false", "80, true"})
-  void everyShardCommitsSoonAfterASiteLoss(int roundTripMillis, boolean partitioned) {
+  @CsvSource({
+    "40, 0, false, 1500",
+    "80, 0, false, 1500",
+    "80, 0, true, 1500",
+    "80, 80, false, 3000"
+  })
+  void everyShardCommitsSoonAfterASiteLoss(
+      int roundTripMillis, int maxExtraDelayMillis, boolean partitioned, int limitMillis) {
     for (int seed = 0; seed < SHARDS_PER_SITE; seed++) {
-      assertThat(measureFailover(seed, roundTripMillis, partitioned))
+      assertThat(measureFailover(seed, roundTripMillis, maxExtraDelayMillis, partitioned))
           .as("milliseconds to the first commit with seed %d", seed)
-          .isLessThan(1600);
+          .isLessThan(limitMillis);
     }
   }
 
-  static long measureFailover(long seed, int roundTripMillis, boolean partitioned) {
+  static long measureFailover(
+      long seed, int roundTripMillis, int maxExtraDelayMillis, boolean partitioned) {
     SimulatedShard shard =
         new SimulatedShard(seed, roundTripMillis, SimulatedShard.SMALL_OPTIONS).createCluster();
+    shard.network.delay((_, _) -> true, MILLISECONDS.toNanos(maxExtraDelayMillis) + 1);
     shard.startWrites();
     shard.runFor(shard.random.nextInt(200, 400));
     if (partitioned) {
@@ -55,7 +64,7 @@ final class FailoverTest {
     shard.runFor(60);
     shard.getCopy(0).powerOff();
     assertThat(shard.waitUntil("a new primary", () -> shard.getPrimaryIndex() == 4))
-        .isLessThan(1400);
+        .isLessThan(1200);
   }
 
   @Test
