@@ -55,3 +55,8 @@ the wrong shard.
 
 A replaced node keeps its id, since logs and votes name copies by index. If the old machine came back, that copy would vote
 twice. Each replacement therefore raises a generation number that the hello must match.
+
+The first version compared only the client's own generation. On paper that still allowed two quorums: if the "dead" node A and
+copy B are merely cut off during the replacement, then after the partition heals B counts old A's vote with C's, while D
+counts new A's with E's. Copies of one shard now compare the generations of all five, so informed and uninformed copies cannot
+connect. The new node starts empty, and only three informed copies can verify it.

@@ -24,7 +24,7 @@ public final class ClusterAdmin implements AutoCloseable {
   private final boolean isOperator;
 
   public ClusterAdmin(ClusterConfig config) {
-    this(config, config.createOperatorMembership());
+    this(config, config.createMembership(Membership.OPERATOR_ID));
   }
 
   /** Connects as {@code membership}. A cluster process can only read status. */

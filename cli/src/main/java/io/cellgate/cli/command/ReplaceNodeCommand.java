@@ -113,7 +113,6 @@ final class ReplaceNodeCommand extends ClusterSubcommand {
     }
   }
 
-  /** If a copy that missed the announcement met the old node, the shard could have two quorums. */
   private static void requireReplaceable(ClusterStatus status, ProcessConfig node) {
     for (ClusterStatus.Node copy : status.getCopies(node.shard())) {
       if (copy.id().equals(node.id()) && copy.pid() != null) {

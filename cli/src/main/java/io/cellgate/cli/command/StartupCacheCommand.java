@@ -63,9 +63,7 @@ final class StartupCacheCommand implements Callable<Integer> {
     }
     ProcessConfig router = config.getRouters().getFirst();
     // As a router, since the operator would test the locks that this JVM holds.
-    try (ClusterAdmin admin =
-        new ClusterAdmin(
-            config, config.createMembership(router.id(), id -> config.getProcess(id).toPeer()))) {
+    try (ClusterAdmin admin = new ClusterAdmin(config, config.createMembership(router.id()))) {
       admin.waitUntilServing(Duration.ofSeconds(60));
     }
     String url =

@@ -29,6 +29,7 @@ import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.asn1.x9.X9ObjectIdentifiers;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
@@ -100,7 +101,7 @@ public final class CertificateIssuer {
         readPem(secrets.getCertificateFile(Secrets.AUTHORITY_NAME), X509CertificateHolder.class);
     PrivateKey authorityKey =
         new JcaPEMKeyConverter()
-            .setAlgorithmMapping(org.bouncycastle.asn1.x9.X9ObjectIdentifiers.id_ecPublicKey, "EC")
+            .setAlgorithmMapping(X9ObjectIdentifiers.id_ecPublicKey, "EC")
             .getPrivateKey(
                 readPem(secrets.getKeyFile(Secrets.AUTHORITY_NAME), PrivateKeyInfo.class));
     KeyPair keys = generateKeyPair();

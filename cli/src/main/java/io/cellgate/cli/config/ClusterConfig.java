@@ -16,10 +16,9 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
-import org.jspecify.annotations.Nullable;
 
 /** A validated topology file, and the locations of the files that belong to it. Immutable. */
 public final class ClusterConfig {
@@ -176,7 +175,7 @@ public final class ClusterConfig {
   }
 
   /** Returns the credentials and address book of {@code localId}, a process or the operator. */
-  public Membership createMembership(String localId, Function<String, @Nullable Peer> peers) {
+  public Membership createMembership(String localId, Map<String, Peer> peers) {
     String certificateName =
         localId.equals(Membership.OPERATOR_ID) ? localId : getProcess(localId).host();
     return new Membership(
@@ -190,14 +189,14 @@ public final class ClusterConfig {
             : InjectedLinks.createDisabled());
   }
 
-  /** Returns the credentials of a command-line tool, which connects but does not listen. */
-  public Membership createOperatorMembership() {
-    return createMembership(
-        Membership.OPERATOR_ID,
-        id -> {
-          ProcessConfig process = processesById.get(id);
-          return process == null ? null : process.toPeer();
-        });
+  /** Returns the credentials of {@code localId} with the addresses in this file. */
+  public Membership createMembership(String localId) {
+    return createMembership(localId, getPeers());
+  }
+
+  public Map<String, Peer> getPeers() {
+    return getProcesses().stream()
+        .collect(Collectors.toMap(ProcessConfig::id, ProcessConfig::toPeer));
   }
 
   private static void validateLinkRoundTrip(ClusterSettings settings) {

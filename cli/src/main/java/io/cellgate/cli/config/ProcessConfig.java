@@ -58,7 +58,7 @@ public record ProcessConfig(
   }
 
   public Peer toPeer() {
-    return new Peer(id, site, host, port, generation);
+    return new Peer(id, site, host, port, shard, generation);
   }
 
   public NodeSpec toNodeSpec() {

@@ -1,5 +1,6 @@
 package io.cellgate.cli.config;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,7 @@ public record ProcessOwner(long pid) {
         getFile(config), Json.formatIndented(new ProcessOwner(ProcessHandle.current().pid())));
   }
 
-  @com.fasterxml.jackson.annotation.JsonIgnore
+  @JsonIgnore
   public boolean isAlive() {
     return ProcessHandle.of(pid).isPresent();
   }

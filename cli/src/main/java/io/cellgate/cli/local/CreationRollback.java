@@ -1,7 +1,6 @@
 package io.cellgate.cli.local;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.cli.CommandException;
 import io.cellgate.cli.config.ClusterConfig;
@@ -14,7 +13,6 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 
 /**
  * Claims a directory for a new local cluster, and undoes the creation on failure or on a signal.
@@ -23,9 +21,7 @@ final class CreationRollback implements AutoCloseable {
   private final ClusterConfig config;
   private final Path claimFile;
   private final List<Path> createdPaths = new ArrayList<>();
-  private final Thread creator = Thread.currentThread();
-  private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
-  private final Thread shutdownHook = new Thread(this::interruptCreator);
+  private final ShutdownGuard guard;
   private boolean cancelled;
 
   /** Refuses a directory in which a rollback would delete something that was there before. */
@@ -63,7 +59,7 @@ final class CreationRollback implements AutoCloseable {
     if (!directoryExisted) {
       createdPaths.add(config.getDataRoot());
     }
-    Runtime.getRuntime().addShutdownHook(shutdownHook);
+    guard = new ShutdownGuard();
   }
 
   void cancel() {
@@ -73,27 +69,13 @@ final class CreationRollback implements AutoCloseable {
 
   @Override
   public void close() {
-    boolean interrupted = Thread.interrupted();
-    try {
-      if (!cancelled) {
-        ProcessLauncher launcher = new ProcessLauncher(config);
-        launcher.killProcesses(config.getProcessIds());
-        launcher.releaseResources(config.getProcessIds());
-        createdPaths.forEach(DurableFiles::deleteTree);
-      }
-    } finally {
-      closed.complete(true);
-      if (interrupted) {
-        creator.interrupt();
-      }
-    }
+    guard.closeAfter(cancelled ? () -> {} : this::deleteCluster);
   }
 
-  /** The creating thread rolls back, since only it can know that no more processes will start. */
-  private void interruptCreator() {
-    if (!closed.isDone()) {
-      creator.interrupt();
-      closed.completeOnTimeout(false, 30, SECONDS).join();
-    }
+  private void deleteCluster() {
+    ProcessLauncher launcher = new ProcessLauncher(config);
+    launcher.killProcesses(config.getProcessIds());
+    launcher.releaseResources(config.getProcessIds());
+    createdPaths.forEach(DurableFiles::deleteTree);
   }
 }

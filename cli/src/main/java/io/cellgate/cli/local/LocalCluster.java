@@ -1,5 +1,6 @@
 package io.cellgate.cli.local;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.cellgate.cli.CommandException;
 import io.cellgate.cli.admin.ClusterAdmin;
 import io.cellgate.cli.config.ClusterConfig;
@@ -11,6 +12,7 @@ import io.cellgate.cli.config.ProcessConfig;
 import io.cellgate.cli.config.ProcessOwner;
 import io.cellgate.cli.config.Secrets;
 import io.cellgate.cli.config.TopologyFile;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -123,9 +125,7 @@ public final class LocalCluster {
   public static ClusterConfig planCluster(Path dataDirectory, Options options) {
     int shardCount = Objects.requireNonNullElse(options.shardCount(), DEFAULT_SHARD_COUNT);
     long memoryBytes =
-        java.lang.management.ManagementFactory.getPlatformMXBean(
-                com.sun.management.OperatingSystemMXBean.class)
-            .getTotalMemorySize();
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     long nodeCount = (long) shardCount * Placement.COPY_COUNT;
     if (nodeCount * MIN_PROCESS_BYTES > memoryBytes) {
       throw new CommandException(
@@ -157,6 +157,13 @@ public final class LocalCluster {
 
   /** Applies the options that differ, and moves internal ports that something else has taken. */
   private static ClusterConfig reconfigureCluster(ClusterConfig config, Options options) {
+    if (!config.getProcesses().stream().allMatch(process -> process.host().equals(HOST))) {
+      throw new CommandException(
+          config.getFile()
+              + " has hosts other than "
+              + HOST
+              + "; start its processes with 'cluster start'");
+    }
     int shardCount = config.getTopology().getShardCount();
     if (options.shardCount() != null && options.shardCount() != shardCount) {
       throw new CommandException(

@@ -6,10 +6,10 @@ import io.cellgate.cli.config.DurableFiles;
 import io.cellgate.cli.config.Json;
 import io.cellgate.transport.netty.Peer;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The current address of every process: the topology file's, unless the operator has announced a
@@ -25,15 +25,16 @@ final class AddressBook {
 
   AddressBook(ClusterConfig config, DataDirectory directory) {
     file = directory.getPath().resolve("addresses.json");
-    config.getProcesses().forEach(process -> peers.put(process.id(), process.toPeer()));
+    peers.putAll(config.getPeers());
     Replacements stored = Json.readFile(file, Replacements.class);
     if (stored != null) {
       stored.peers().forEach(this::mergePeer);
     }
   }
 
-  @Nullable Peer findPeer(String id) {
-    return peers.get(id);
+  /** Returns a view that reflects later replacements. */
+  Map<String, Peer> getPeers() {
+    return Collections.unmodifiableMap(peers);
   }
 
   /** Durably records {@code peer} if it is a later generation, and returns whether it was. */

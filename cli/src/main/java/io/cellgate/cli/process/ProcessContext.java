@@ -46,7 +46,7 @@ record ProcessContext(
         process,
         directory,
         addresses,
-        config.createMembership(id, addresses::findPeer),
+        config.createMembership(id, addresses.getPeers()),
         new Counters());
   }
 

@@ -128,7 +128,7 @@ final class ProcessController {
     }
     if (context.addresses().replacePeer(peer)) {
       networks.forEach(
-          (networkLoop, network) -> networkLoop.execute(() -> network.closeConnections(peer.id())));
+          (networkLoop, network) -> networkLoop.execute(network::closeOutdatedConnections));
     }
   }
 

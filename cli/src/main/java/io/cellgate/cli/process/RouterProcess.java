@@ -1,5 +1,6 @@
 package io.cellgate.cli.process;
 
+import io.cellgate.cli.CommandException;
 import io.cellgate.cli.admin.ClusterAdmin;
 import io.cellgate.cli.config.ClusterConfig;
 import io.cellgate.cli.config.ProcessConfig;
@@ -15,6 +16,7 @@ import io.cellgate.transport.netty.NettyNetwork;
 import io.netty.channel.ReflectiveChannelFactory;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -91,10 +93,17 @@ public final class RouterProcess {
                 ? context.directory().getPath().resolve("reads.log")
                 : null);
     SqlServer server = new SqlServer(options, sqlLoops, context.counters());
-    server.listen(
-        loops.getGroup(),
-        new ReflectiveChannelFactory<>(EventLoops.getServerChannelType()),
-        config.getListenAddress(process, process.mysqlPort()));
+    InetSocketAddress address = config.getListenAddress(process, process.mysqlPort());
+    try {
+      server.listen(
+          loops.getGroup(),
+          new ReflectiveChannelFactory<>(EventLoops.getServerChannelType()),
+          address);
+    } catch (Exception e) {
+      // Netty rethrows the IOException of a failed bind without declaring it.
+      throw new CommandException(
+          "cannot listen for MySQL clients on " + address + ": " + e.getMessage(), e);
+    }
     Runtime.getRuntime().addShutdownHook(new Thread(server::close));
   }
 }

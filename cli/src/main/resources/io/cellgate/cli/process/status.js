@@ -54,7 +54,7 @@ function renderSummary(shards) {
     ["Highest lag", formatMillis(maxLagMillis), maxLagMillis > LAG_THRESHOLD_MILLIS],
     ["In-doubt PREPAREs", formatCount(sumValues(primaries.map((node) => node.in_doubt_count))), false],
     ["Refusals since start", formatCount(sumValues(status.routers.map(countRefusals))), false],
-    ["Copies holding an export or long snapshot", formatCount(status.nodes.filter(countFrozenCuts).length), false],
+    ["Copies held by exports", formatCount(status.nodes.filter(countFrozenCuts).length), false],
   ];
   getElement("summary").replaceChildren(...items.map(([name, value, isBad]) =>
     createElement("div", {}, createElement("dt", {}, name), createElement("dd", {className: isBad ? "bad" : ""}, value))));

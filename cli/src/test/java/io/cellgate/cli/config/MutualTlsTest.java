@@ -19,6 +19,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
@@ -125,7 +126,7 @@ class MutualTlsTest {
         new Membership(
             1,
             id,
-            peerId -> peerId.equals(SERVER_ID) ? new Peer(SERVER_ID, "a", HOST, port, 0) : null,
+            Map.of(SERVER_ID, new Peer(SERVER_ID, "a", HOST, port, 0, 0)),
             SECRET,
             tls,
             InjectedLinks.createDisabled()));

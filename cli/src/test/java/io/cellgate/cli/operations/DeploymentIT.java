@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -28,7 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
  * Follows docs/deployment.md with the release archive, outside the checkout. Each host is a
  * loopback address, with a directory that holds only the files that the document lists for it.
  */
-@org.junit.jupiter.api.Tag("release-archive")
+@Tag("release-archive")
 class DeploymentIT {
   private static final List<String> HOSTS = List.of("127.0.0.1", "127.0.0.2", "127.0.0.3");
   private static final String NEW_HOST = "127.0.0.4";

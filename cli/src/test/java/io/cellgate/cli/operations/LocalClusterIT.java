@@ -28,6 +28,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The local cluster's commands, run as a user runs them. Each test leaves the cluster serving. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -121,19 +123,25 @@ class LocalClusterIT {
     cluster.startStopped();
   }
 
-  @Test
-  void damagedEngineIsSetAsideAndRebuilt() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"engine, MANIFEST.*", "log, .*"})
+  void damagedDataIsSetAsideAndRebuilt(String part, String filePattern) throws Exception {
     cluster.kill("shard-0-b-0");
     Path directory = cluster.getDataDirectory().resolve("shard-0-b-0");
-    try (Stream<Path> files = Files.walk(directory.resolve("state/engine"))) {
-      for (Path manifest :
-          files.filter(file -> file.getFileName().toString().startsWith("MANIFEST")).toList()) {
-        Files.writeString(manifest, "damaged".repeat(20));
+    try (Stream<Path> files =
+        Files.walk(directory.resolve("state").resolve(part)).filter(Files::isRegularFile)) {
+      for (Path path :
+          files.filter(file -> file.getFileName().toString().matches(filePattern)).toList()) {
+        byte[] bytes = Files.readAllBytes(path);
+        for (int offset = 100; offset < Math.min(bytes.length, 400); offset++) {
+          bytes[offset] ^= 1;
+        }
+        Files.write(path, bytes);
       }
     }
     cluster.startStopped();
     cluster.waitUntilServing();
-    assertThat(directory.resolve("damaged/engine")).isDirectory();
+    assertThat(directory.resolve("damaged").resolve(part)).isDirectory();
     assertThat(cluster.getStatus().getNode("shard-0-b-0").process().counters())
         .containsEntry("node_rebuilds_total", 1L);
   }
@@ -194,9 +202,7 @@ class LocalClusterIT {
   @Test
   void clusterProcessCannotSendOperatorRequests() {
     ClusterConfig config = cluster.getConfig();
-    try (ClusterAdmin admin =
-        new ClusterAdmin(
-            config, config.createMembership("router-a-0", id -> config.getProcess(id).toPeer()))) {
+    try (ClusterAdmin admin = new ClusterAdmin(config, config.createMembership("router-a-0"))) {
       assertThat(admin.sendRequest(List.of("shard-0-a-0"), new AdminRequest.AcceptDataLoss()))
           .containsValue("only the operator may change a process");
     }

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.By;
 import org.openqa.selenium.OutputType;
@@ -128,7 +129,7 @@ class StatusPageIT {
             .filter(File::canExecute)
             .findFirst()
             .orElse(null);
-    org.junit.jupiter.api.Assumptions.assumeTrue(
+    Assumptions.assumeTrue(
         program != null || System.getenv("CI") != null,
         name + " is not on PATH (Debian: apt-get install chromium chromium-driver)");
     return requireNonNull(program, name);

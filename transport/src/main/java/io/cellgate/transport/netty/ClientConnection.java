@@ -1,6 +1,7 @@
 package io.cellgate.transport.netty;
 
 import io.cellgate.core.codec.ByteReader;
+import io.cellgate.transport.Message;
 import io.cellgate.transport.Service;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
@@ -19,14 +20,12 @@ final class ClientConnection extends NettyConnection {
       Executors.newFixedThreadPool(4, Thread.ofPlatform().name("resolver-", 0).daemon().factory());
 
   private final String peerId;
-  private final Service service;
-  private final Handshake handshake;
+  private final Message hello;
 
   ClientConnection(NettyNetwork network, String peerId, Service service, Handler handler) {
     super(network, handler);
     this.peerId = peerId;
-    this.service = service;
-    this.handshake = new Handshake(network.getMembership());
+    this.hello = handshake.createHello(peerId, service);
   }
 
   void start() {
@@ -53,7 +52,7 @@ final class ClientConnection extends NettyConnection {
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    sendHandshakeFrame(handshake.createHello(peerId, service));
+    sendHandshakeFrame(hello);
   }
 
   @Override

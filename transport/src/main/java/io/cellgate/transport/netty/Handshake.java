@@ -11,12 +11,13 @@ import java.security.MessageDigest;
 import java.security.SecureRandom;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Mutual authentication by the cluster secret, which never crosses the network.
  *
  * <pre>
- * client: hello      version, cluster id, client id and generation, server id, service, nonce
+ * client: hello      version, cluster id, client id, server id, generations, service, nonce
  * server: challenge  true, nonce, HMAC("server", hello, nonce);  or false, the reason for refusal
  * client: proof      HMAC("client", hello, nonce), followed at once by its queued messages
  * </pre>
@@ -43,6 +44,8 @@ final class Handshake {
 
   private final Membership membership;
   private final ByteWriter transcript = new ByteWriter();
+  private @Nullable String peerId;
+  private String generations = "";
 
   Handshake(Membership membership) {
     this.membership = membership;
@@ -54,8 +57,8 @@ final class Handshake {
             .writeInt(PROTOCOL_VERSION)
             .writeLong(membership.clusterId())
             .writeString(membership.localId())
-            .writeVarInt(membership.getGeneration(membership.localId()))
             .writeString(serverId)
+            .writeString(recordGenerations(serverId))
             .writeEnum(service)
             .writeRaw(createNonce())
             .toByteArray();
@@ -73,14 +76,12 @@ final class Handshake {
       throw new RefusedException("the two ends have different cluster ids or shard placements");
     }
     String clientId = hello.readString();
-    int generation = hello.readVarInt();
-    int expectedGeneration = membership.getGeneration(clientId);
-    if (generation != expectedGeneration) {
-      throw new RefusedException(
-          "the client's generation is " + generation + ", expected " + expectedGeneration);
-    }
     if (!hello.readString().equals(membership.localId())) {
       throw new RefusedException("the address belongs to another process of this cluster");
+    }
+    if (!hello.readString().equals(recordGenerations(clientId))) {
+      throw new RefusedException(
+          "the two ends disagree on a replaced node; one has an old topology file");
     }
     return new Hello(clientId, hello.readEnum(Service.values()));
   }
@@ -108,6 +109,17 @@ final class Handshake {
 
   void verifyProof(ByteReader proof) throws RefusedException {
     verifyMac("client", proof);
+  }
+
+  /** Returns whether a node has been replaced since the hello in a way that concerns the peer. */
+  boolean isOutdated() {
+    return peerId != null && !generations.equals(membership.describeGenerations(peerId));
+  }
+
+  private String recordGenerations(String newPeerId) {
+    peerId = newPeerId;
+    generations = membership.describeGenerations(newPeerId);
+    return generations;
   }
 
   private void verifyMac(String role, ByteReader frame) throws RefusedException {

@@ -1,6 +1,8 @@
 package io.cellgate.transport.netty;
 
-import java.util.function.Function;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,14 +10,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param clusterId a value that is equal on all processes that may connect to each other
  * @param localId this process's id, or {@link #OPERATOR_ID} for a command-line tool
- * @param peers returns the current address of a process id, or null if the cluster has none
+ * @param peers the current address of every process by id; thread-safe if it changes
  * @param secret the cluster secret, which every peer must prove that it holds
  * @param tls mutual TLS for every connection, or null for plaintext
  */
 public record Membership(
     long clusterId,
     String localId,
-    Function<String, @Nullable Peer> peers,
+    Map<String, Peer> peers,
     byte[] secret,
     @Nullable PeerTls tls,
     InjectedLinks links) {
@@ -23,11 +25,25 @@ public record Membership(
   public static final String OPERATOR_ID = "operator";
 
   @Nullable Peer findPeer(String id) {
-    return peers.apply(id);
+    return peers.get(id);
   }
 
-  int getGeneration(String id) {
-    Peer peer = findPeer(id);
-    return peer == null ? 0 : peer.generation();
+  /**
+   * Returns the generations on which this process and {@code peerId} must agree: their own and,
+   * between copies of a shard, those of all its copies. A replaced node that is still alive can
+   * then be in no quorum with any copy that knows its replacement.
+   */
+  String describeGenerations(String peerId) {
+    Peer local = findPeer(localId);
+    Peer remote = findPeer(peerId);
+    Stream<Peer> relevant =
+        local != null && remote != null && local.shard() >= 0 && local.shard() == remote.shard()
+            ? peers.values().stream().filter(peer -> peer.shard() == local.shard())
+            : Stream.concat(Stream.ofNullable(local), Stream.ofNullable(remote));
+    return relevant
+        .filter(peer -> peer.generation() > 0)
+        .map(peer -> peer.id() + "=" + peer.generation())
+        .sorted()
+        .collect(Collectors.joining(","));
   }
 }

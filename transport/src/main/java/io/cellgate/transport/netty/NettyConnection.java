@@ -31,6 +31,7 @@ abstract sealed class NettyConnection extends ChannelInboundHandlerAdapter
   private static final int RETAINED_BUFFER_BYTES = 8 << 10;
 
   final NettyNetwork network;
+  final Handshake handshake;
 
   private final FrameDecoder decoder = new FrameDecoder(this);
   private ByteWriter outbound = new ByteWriter();
@@ -46,6 +47,7 @@ abstract sealed class NettyConnection extends ChannelInboundHandlerAdapter
 
   NettyConnection(NettyNetwork network, @Nullable Handler handler) {
     this.network = network;
+    this.handshake = new Handshake(network.getMembership());
     this.handler = handler;
   }
 

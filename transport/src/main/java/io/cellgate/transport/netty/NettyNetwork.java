@@ -64,10 +64,10 @@ public final class NettyNetwork implements Network {
     failureListener = listener;
   }
 
-  /** Closes all connections with {@code peerId}, whose address has changed. */
-  public void closeConnections(String peerId) {
+  /** Closes the connections that {@link Membership#describeGenerations} no longer permits. */
+  public void closeOutdatedConnections() {
     connections.stream()
-        .filter(connection -> connection.getPeerId().equals(peerId))
+        .filter(connection -> connection.handshake.isOutdated())
         .toList()
         .forEach(Connection::close);
   }

@@ -3,7 +3,7 @@ package io.cellgate.transport.netty;
 /**
  * The site and address of a node or router.
  *
- * @param generation counts the replacements of this process. A replaced process that comes back has
- *     a lower one and is refused, so that one copy never has two votes.
+ * @param shard -1 for a router
+ * @param generation how often this process has been replaced by one at another address
  */
-public record Peer(String id, String site, String host, int port, int generation) {}
+public record Peer(String id, String site, String host, int port, int shard, int generation) {}

@@ -8,12 +8,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A connection that this process accepted. No protocol code sees it before it is authenticated. */
 final class ServerConnection extends NettyConnection {
-  private final Handshake handshake;
+
   private Handshake.@Nullable Hello hello;
 
   ServerConnection(NettyNetwork network) {
     super(network, null);
-    this.handshake = new Handshake(network.getMembership());
   }
 
   /** Returns the peer's id, or its address until it has sent a valid hello. */

@@ -54,9 +54,9 @@ class NettyNetworkTest {
               connection.send(writer -> writer.writeString(text));
             }));
     int port = server.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
-    peers.put("server", new Peer("server", "a", "127.0.0.1", port, 0));
-    peers.put("local", new Peer("local", "a", "127.0.0.1", 0, 1));
-    peers.put("remote", new Peer("remote", "b", "127.0.0.1", 0, 0));
+    peers.put("server", new Peer("server", "a", "127.0.0.1", port, 7, 0));
+    peers.put("local", new Peer("local", "a", "127.0.0.1", 0, -1, 1));
+    peers.put("remote", new Peer("remote", "b", "127.0.0.1", 0, -1, 0));
   }
 
   @AfterEach
@@ -133,10 +133,25 @@ class NettyNetworkTest {
   @Test
   void refusesReplacedProcess() throws Exception {
     Map<String, Peer> stalePeers = new HashMap<>(peers);
-    stalePeers.put("local", new Peer("local", "a", "127.0.0.1", 0, 0));
+    stalePeers.put("local", new Peer("local", "a", "127.0.0.1", 0, -1, 0));
     assertRefused(
-        new NettyNetwork(loop, new Membership(1, "local", stalePeers::get, SECRET, null, links)),
-        "generation is 0, expected 1");
+        new NettyNetwork(loop, new Membership(1, "local", stalePeers, SECRET, null, links)),
+        "disagree on a replaced node");
+  }
+
+  @Test
+  void refusesCopyThatMissedReplacementInItsShard() throws Exception {
+    peers.put("copy", new Peer("copy", "a", "127.0.0.1", 0, 7, 0));
+    peers.put("replaced", new Peer("replaced", "a", "127.0.0.1", 0, 7, 0));
+    Map<String, Peer> stalePeers = Map.copyOf(peers);
+    peers.put("replaced", new Peer("replaced", "a", "127.0.0.2", 0, 7, 1));
+    assertRefused(
+        new NettyNetwork(loop, new Membership(1, "copy", stalePeers, SECRET, null, links)),
+        "disagree on a replaced node");
+    connect(
+        new NettyNetwork(loop, new Membership(1, "local", stalePeers, SECRET, null, links)),
+        "router");
+    assertThat(clientEvents.take()).isEqualTo("router");
   }
 
   @Test
@@ -192,7 +207,7 @@ class NettyNetworkTest {
   }
 
   private NettyNetwork createNetwork(long clusterId, String id, byte[] secret) {
-    return new NettyNetwork(loop, new Membership(clusterId, id, peers::get, secret, null, links));
+    return new NettyNetwork(loop, new Membership(clusterId, id, peers, secret, null, links));
   }
 
   private Connection connect(NettyNetwork network, String... messages) {
