@@ -168,6 +168,7 @@ final class DdlParser {
         alterations.addAll(parseAddColumns(columnKeys::add));
       }
     } else if (tokens.accept("DROP")) {
+      tokens.refuse("FOREIGN", "foreign keys");
       if (!tokens.acceptAny("INDEX", "KEY", "CONSTRAINT")) {
         throw SqlError.unsupported("ALTER TABLE ... DROP of anything but a secondary index");
       }

@@ -1,19 +1,24 @@
 package io.cellgate.sql.execution;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cellgate.core.auth.PasswordHash;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
+import io.cellgate.core.shard.Cluster;
 import io.cellgate.sql.ast.AccessLevel;
 import io.cellgate.sql.catalog.Account;
 import io.cellgate.sql.catalog.AutoIncrementAllocator;
 import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.CatalogCache;
+import io.cellgate.sql.catalog.CatalogPrograms;
 import io.cellgate.sql.program.PageLimits;
 import io.cellgate.sql.schema.TableDefinition;
+import io.cellgate.sql.testing.MemoryCluster;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -49,6 +54,27 @@ class SharedCatalogTest {
             this.<Catalog>waitForResult(callback ->
                 otherCache.refreshFromReplicas(database.cluster, database.loop, callback)))
         .isSameAs(catalog);
+  }
+
+  @Test
+  void readsFromReplicasWhenPrimaryDoesNotAnswer() {
+    database.run("CREATE TABLE t (a INT PRIMARY KEY)");
+    // The batch is held past the timeout. It would find an empty catalog unless it was closed.
+    List<Runnable> heldBatches = new ArrayList<>();
+    MemoryCluster primaries = new MemoryCluster(3, CatalogPrograms::decode, heldBatches::add);
+    Cluster cluster =
+        (Cluster)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Cluster.class},
+                (_, method, arguments) ->
+                    method.invoke(
+                        method.getName().equals("beginTransaction") ? primaries : database.cluster,
+                        arguments));
+    database.loop.schedule(SECONDS.toNanos(3), () -> heldBatches.forEach(Runnable::run));
+    Catalog catalog =
+        waitForResult(callback -> otherCache.refresh(cluster, database.loop, callback));
+    assertThat(catalog.findTable("app", "t")).isNotNull();
   }
 
   @Test
