@@ -48,6 +48,9 @@ final class ArithmeticBinder {
 
   Call bindNegation(BoundExpression operand) {
     BoundExpression number = coercions.toNumber(operand);
+    if (number.equals(Constant.of(Numbers.MIN_SIGNED.negate()))) {
+      return Call.of(Operator.NEGATE, SqlType.BIGINT, number);
+    }
     SqlType type = widenType(number.type());
     if (type.equals(SqlType.UNSIGNED_BIGINT)) {
       type =

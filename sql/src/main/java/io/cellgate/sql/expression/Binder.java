@@ -89,7 +89,9 @@ public final class Binder {
       case Expression.In in ->
           comparisons.bindIn(
               bindRow(in.operand()), in.candidates().stream().map(this::bindRow).toList());
-      case Expression.Between between -> bindBetween(between);
+      case Expression.Between between ->
+          comparisons.bindBetween(
+              List.of(bind(between.operand()), bind(between.low()), bind(between.high())));
       case Expression.Like like -> bindLike(like);
       case Expression.Case caseNode -> bindCase(caseNode);
       case Expression.Cast cast -> bindCast(bind(cast.operand()), cast.type());
@@ -155,15 +157,6 @@ public final class Binder {
     };
   }
 
-  private Call bindBetween(Expression.Between between) {
-    BoundExpression operand = comparisons.countRepetition(bind(between.operand()));
-    return Call.of(
-        Operator.AND,
-        SqlType.BOOLEAN,
-        comparisons.bindComparison(Operator.GREATER_OR_EQUAL, operand, bind(between.low())),
-        comparisons.bindComparison(Operator.LESS_OR_EQUAL, operand, bind(between.high())));
-  }
-
   private Call bindLike(Expression.Like like) {
     List<BoundExpression> strings =
         coercions.toStrings(List.of(bind(like.operand()), bind(like.pattern())));
@@ -173,19 +166,20 @@ public final class Binder {
   }
 
   private BoundExpression bindCase(Expression.Case caseNode) {
-    BoundExpression operand = caseNode.operand() == null ? null : bind(caseNode.operand());
     List<BoundExpression> conditions = new ArrayList<>();
     List<BoundExpression> results = new ArrayList<>();
     for (Expression.When branch : caseNode.branches()) {
-      BoundExpression condition = bind(branch.condition());
-      conditions.add(
-          operand == null
-              ? condition
-              : comparisons.bindComparison(
-                  Operator.EQUAL, comparisons.countRepetition(operand), condition));
+      conditions.add(bind(branch.condition()));
       results.add(bind(branch.result()));
     }
     results.add(bind(caseNode.otherwise() == null ? Literal.NULL : caseNode.otherwise()));
+    if (caseNode.operand() != null) {
+      conditions.addFirst(bind(caseNode.operand()));
+      conditions =
+          comparisons.bindEqualities(conditions).stream()
+              .map(comparisons::countRepetition)
+              .toList();
+    }
     return functions.bindCase(conditions, results);
   }
 

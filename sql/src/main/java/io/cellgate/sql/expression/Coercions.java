@@ -122,8 +122,7 @@ final class Coercions {
     SqlType first = types.getFirst();
     if (first.kind() != TypeKind.ENUM
         && first.kind() != TypeKind.BIT
-        && types.stream().allMatch(first::equals)
-        && first.getFamily() != TypeFamily.FLOATING_POINT) {
+        && types.stream().allMatch(first::equals)) {
       return first.getFamily() == TypeFamily.STRING && first.kind() != TypeKind.JSON
           ? SqlType.ofString(first.collation())
           : first;

@@ -12,6 +12,8 @@ final class CollationResolution {
   private enum Derivation {
     EXPLICIT,
     COLUMN,
+    /** Weaker than in MySQL, because CAST AS CHAR does not follow collation_connection here. */
+    CHARACTER_CAST,
     LITERAL,
     NOT_A_STRING
   }
@@ -40,13 +42,12 @@ final class CollationResolution {
     if (left == right) {
       return left;
     }
-    if (derivation == Derivation.EXPLICIT || left.isCaseSensitive() == right.isCaseSensitive()) {
-      throw SqlError.COLLATION_MISMATCH.toException(
-          "Illegal mix of collations "
-              + left.getName()
-              + " and "
-              + right.getName()
-              + "; add COLLATE");
+    String names = left.getName() + " and " + right.getName();
+    if (derivation == Derivation.EXPLICIT) {
+      throw SqlError.COLLATION_MISMATCH.toException("Illegal mix of collations " + names);
+    }
+    if (left.isCaseSensitive() == right.isCaseSensitive()) {
+      throw SqlError.unsupported("mixing the collations " + names + "; add COLLATE");
     }
     return left.isCaseSensitive() ? left : right;
   }
@@ -61,7 +62,10 @@ final class CollationResolution {
       case Call call ->
           switch (call.operator()) {
             case COLLATE -> Derivation.EXPLICIT;
-            case CAST, STRICT_CAST -> Derivation.COLUMN;
+            case CAST, STRICT_CAST ->
+                call.type().collation() == Collation.DEFAULT
+                    ? Derivation.CHARACTER_CAST
+                    : Derivation.COLUMN;
             case HEX, UNHEX, DATE_FORMAT, DATE_ADD, JSON_UNQUOTE -> Derivation.LITERAL;
             default ->
                 call.operands().stream()

@@ -68,12 +68,17 @@ final class ComparisonBinder {
    * Binds IN; it becomes an OR if the operand is a row, or its conversion depends on the candidate.
    */
   Call bindIn(List<BoundExpression> operand, List<List<BoundExpression>> candidates) {
+    boolean isScalar =
+        operand.size() == 1 && candidates.stream().allMatch(candidate -> candidate.size() == 1);
     List<Call> equalities =
-        candidates.stream()
-            .map(candidate -> bindRowComparison(Operator.EQUAL, operand, candidate))
-            .toList();
+        isScalar
+            ? bindEqualities(
+                Stream.concat(operand.stream(), candidates.stream().map(List::getFirst)).toList())
+            : candidates.stream()
+                .map(candidate -> bindRowComparison(Operator.EQUAL, operand, candidate))
+                .toList();
     BoundExpression converted = equalities.getFirst().operands().getFirst();
-    if (operand.size() > 1
+    if (!isScalar
         || !equalities.stream()
             .allMatch(equality -> equality.operands().getFirst().equals(converted))) {
       candidates.forEach(_ -> operand.forEach(this::countRepetition));
@@ -83,6 +88,46 @@ final class ComparisonBinder {
         equalities.stream().map(equality -> equality.operands().getLast());
     return new Call(
         Operator.IN, SqlType.BOOLEAN, Stream.concat(Stream.of(converted), values).toList());
+  }
+
+  /** Binds BETWEEN, whose operands are the value and its two bounds. */
+  Call bindBetween(List<BoundExpression> operands) {
+    List<BoundExpression> unified = unifyCollations(operands);
+    BoundExpression value = countRepetition(unified.getFirst());
+    if (isString(value)
+        && isString(unified.get(1)) != isString(unified.get(2))
+        && unified.stream().noneMatch(operand -> operand.type().kind() == TypeKind.NULL)) {
+      throw SqlError.unsupported("a string BETWEEN bounds of different types");
+    }
+    return Call.of(
+        Operator.AND,
+        SqlType.BOOLEAN,
+        bindComparison(Operator.GREATER_OR_EQUAL, value, unified.get(1)),
+        bindComparison(Operator.LESS_OR_EQUAL, value, unified.get(2)));
+  }
+
+  /** Returns the comparison of the first operand with each of the others, for IN and CASE. */
+  List<Call> bindEqualities(List<BoundExpression> operands) {
+    List<BoundExpression> unified = unifyCollations(operands);
+    return unified.stream()
+        .skip(1)
+        .map(candidate -> bindComparison(Operator.EQUAL, unified.getFirst(), candidate))
+        .toList();
+  }
+
+  /** A string is compared with all of several strings by one collation, not by one per pair. */
+  private List<BoundExpression> unifyCollations(List<BoundExpression> operands) {
+    if (!isString(operands.getFirst())) {
+      return operands;
+    }
+    SqlType common = SqlType.ofString(CollationResolution.resolve(operands));
+    return operands.stream()
+        .map(operand -> isString(operand) ? coercions.convert(operand, common) : operand)
+        .toList();
+  }
+
+  private static boolean isString(BoundExpression operand) {
+    return operand.type().getFamily().isStringOrBytes() && operand.type().kind() != TypeKind.JSON;
   }
 
   /** Accounts for one more use of {@code expression} in the tree, and returns it. */

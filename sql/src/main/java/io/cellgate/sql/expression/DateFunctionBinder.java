@@ -98,9 +98,14 @@ final class DateFunctionBinder {
     return coercions.convert(value, SqlType.ofTime(getSecondsScale(value)));
   }
 
-  /** EXTRACT keeps the sign of a TIME, which HOUR() and the others drop. */
+  /** On a TIME, or text that may be one, EXTRACT has other rules than HOUR() and the others. */
   private Call bindExtract(Arguments arguments) {
-    return bindField(getUnitName(arguments.get(0)), coercions.toDate(arguments.get(1)));
+    BoundExpression value = arguments.get(1);
+    if (value.type().getFamily() != TypeFamily.DATETIME) {
+      throw SqlError.unsupported(
+          "EXTRACT from " + value.type().kind() + "; add CAST(... AS DATETIME)");
+    }
+    return bindField(getUnitName(arguments.get(0)), value);
   }
 
   private Call bindField(String fieldName, BoundExpression value) {

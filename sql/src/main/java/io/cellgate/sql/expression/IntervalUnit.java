@@ -5,6 +5,7 @@ import io.cellgate.sql.type.Numbers;
 import java.math.RoundingMode;
 import java.time.DateTimeException;
 import java.time.LocalDateTime;
+import java.time.YearMonth;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,18 @@ enum IntervalUnit {
   }
 
   long countBetween(LocalDateTime start, LocalDateTime end) {
-    return baseUnit.between(start, end) / multiplier;
+    if (compareTo(MONTH) < 0) {
+      return baseUnit.between(start, end);
+    }
+    if (start.isAfter(end)) {
+      return -countBetween(end, start);
+    }
+    // A month is complete when the day and time recur. ChronoUnit differs at the ends of months.
+    long monthCount = YearMonth.from(start).until(YearMonth.from(end), ChronoUnit.MONTHS);
+    boolean isComplete =
+        start.getDayOfMonth() == end.getDayOfMonth()
+            ? !start.toLocalTime().isAfter(end.toLocalTime())
+            : start.getDayOfMonth() < end.getDayOfMonth();
+    return (isComplete ? monthCount : monthCount - 1) / (this == YEAR ? 12 : multiplier);
   }
 }
