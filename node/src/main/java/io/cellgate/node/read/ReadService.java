@@ -6,6 +6,7 @@ import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.core.shard.KeyValueReader;
+import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.node.service.Call;
 import io.cellgate.node.service.NodeContext;
@@ -28,7 +29,9 @@ import java.util.concurrent.atomic.LongAdder;
  * <ol>
  *   <li>C is at most its closed position, and within its history;
  *   <li>it holds a young enough freshness proof whose floor is at most C;
- *   <li>no key that the program reads is in doubt at or below C.
+ *   <li>no key that the program reads is in doubt at or below C;
+ *   <li>if more pages follow, which are not checked again, nothing is in doubt at or below the
+ *       floor.
  * </ol>
  *
  * <p>The checks and the program run in one event loop task, so no apply falls between them.
@@ -95,7 +98,7 @@ public final class ReadService {
                 ClusterError.FROZEN_CUT_UNAVAILABLE,
                 "Copy " + context.spec().id() + " no longer holds the frozen cut");
           } else {
-            runProgram(call, request.work(), view);
+            sendRows(call, runProgram(request.work(), view));
           }
         });
   }
@@ -170,7 +173,7 @@ public final class ReadService {
       read.call.reply(new Reply.TooOld(Math.max(requiredPosition, suggestion)));
     } else {
       try {
-        execute(read.call, read.request);
+        execute(read.call, read.request, requiredPosition);
       } catch (Suspension.OnIntent suspension) {
         if (park(read, Long.MAX_VALUE)) {
           read.intentWait =
@@ -202,16 +205,23 @@ public final class ReadService {
     return proofFloor == FreshnessProofs.NO_PROOF ? proofFloor : Math.max(proofFloor, historyFloor);
   }
 
-  private void execute(Call call, Request.Pinned request) {
+  private void execute(Call call, Request.Pinned request, long floor) {
     long position = request.pin().position();
     switch (request) {
-      case Request.Read read -> runProgram(call, read.work(), new CutReader(state, position));
+      case Request.Read read -> {
+        Reply reply = runProgram(read.work(), new CutReader(state, position));
+        if (reply instanceof Reply.Rows(Page page)
+            && page.continuation() != null
+            && read.pin().maxStalenessNanos() != Pin.UNCHECKED) {
+          // Such a transaction may have been acknowledged long ago, yet resolve above this cut.
+          requireResolvedThrough(floor);
+        }
+        sendRows(call, reply);
+      }
       case Request.GetLogIndex _ ->
           call.reply(new Reply.Reached(state.getVersions().findLogIndex(position)));
       case Request.Freeze freeze -> {
-        if (position > state.getResolvedPosition()) {
-          throw new Suspension.OnIntent(state.getPrepared().iterator().next().intent());
-        }
+        requireResolvedThrough(position);
         if (frozenCuts.tryFreeze(freeze)) {
           call.reply(new Reply.Reached(state.getVersions().findLogIndex(position)));
         } else {
@@ -223,8 +233,18 @@ public final class ReadService {
     }
   }
 
-  private void runProgram(Call call, ShardRequest work, KeyValueReader reader) {
-    call.reply(context.programs().run(work, new ReadOnlyView(reader)));
+  private void requireResolvedThrough(long position) {
+    if (position > state.getResolvedPosition()) {
+      throw new Suspension.OnIntent(state.getPrepared().iterator().next().intent());
+    }
+  }
+
+  private Reply runProgram(ShardRequest work, KeyValueReader reader) {
+    return context.programs().run(work, new ReadOnlyView(reader));
+  }
+
+  private void sendRows(Call call, Reply reply) {
+    call.reply(reply);
     readsServed.increment();
   }
 
