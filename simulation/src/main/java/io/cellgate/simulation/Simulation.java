@@ -88,12 +88,17 @@ public final class Simulation {
     waitUntilSolved(() -> Liveness.findBusyCopy(cluster));
   }
 
+  /**
+   * The timeout restarts whenever a session ends, since clients can queue for one lock for long.
+   */
   public void waitForSessions() {
-    waitUntilSolved(() ->
-        history.getPendingSessions().stream()
-            .findFirst()
-            .map(session -> session + " has no answer")
-            .orElse(null));
+    while (!history.getPendingSessions().isEmpty()) {
+      int pendingCount = history.getPendingSessions().size();
+      waitUntilSolved(() -> {
+        List<SessionRecord> pending = history.getPendingSessions();
+        return pending.size() < pendingCount ? null : pending.getFirst() + " has no answer";
+      });
+    }
   }
 
   /** Runs {@code plan} on {@code gateway} to its end, successful or not. */

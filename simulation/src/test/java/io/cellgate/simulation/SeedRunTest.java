@@ -32,7 +32,13 @@ final class SeedRunTest {
     totals.values().removeIf(total -> total == 0);
     assertThat(totals.keySet())
         .containsAll(Arrays.stream(FaultKind.values()).map(FaultKind::getCounterName).toList())
-        .contains("replication_snapshot_sent_bytes_total");
+        .contains(
+            "replication_snapshots_installed_total",
+            "replication_primary_transfers_total",
+            "node_outcome_horizons_total",
+            "node_fences_total",
+            "node_recovered_transactions_total",
+            "router_unknown_outcomes_total");
   }
 
   @Test

@@ -190,6 +190,7 @@ final class CommitLog {
     if (horizon > appendedHorizon + retentionNanos / 4
         && state.getOutcomes().hasOutcomeBelow(horizon)) {
       appendedHorizon = horizon;
+      context.counters().getCounter("node_outcome_horizons_total").increment();
       context.log().append(new Command.Horizon(horizon).encode());
     }
   }

@@ -40,6 +40,8 @@ public record ClusterConfig(
    * transfer, history eviction and the outcome horizon all happen within seconds.
    */
   public static ClusterConfig draw(RandomGenerator random, int shardCount) {
+    // A state transfer needs four small limits at once, which independent draws seldom give.
+    boolean shortLog = random.nextInt(3) == 0;
     return new ClusterConfig(
         shardCount,
         choose(random, 1, 1, 1, 2, 3),
@@ -52,12 +54,12 @@ public record ClusterConfig(
         new ReplicationOptions(
             chooseMillis(random, 50, 100, 150),
             chooseMillis(random, 1000, 5000, 20_000),
-            choose(random, 1 << 10, 8 << 10, 8 << 20),
-            choose(random, 0, 0, 16 << 10, 128 << 20),
+            shortLog ? 1 << 10 : choose(random, 1 << 10, 8 << 10, 1 << 20),
+            shortLog ? 0 : choose(random, 0, 16 << 10, 128 << 20),
             choose(random, 1 << 10, 16 << 10, 4 << 20),
             choose(random, 256 << 10, 16 << 20)),
         new NodeLimits(
-            chooseMillis(random, 500, 2000, 7000),
+            shortLog ? chooseMillis(random, 300, 1000) : chooseMillis(random, 2000, 7000, 7000),
             chooseMillis(random, 1000, 60_000),
             choose(random, 32 << 10, 32 << 20, 32 << 20),
             choose(random, 4 << 10, 32 << 20, 32 << 20),
@@ -65,7 +67,7 @@ public record ClusterConfig(
             choose(random, 4, 64),
             chooseMillis(random, 300, 2000, 20_000),
             chooseMillis(random, 30, 700, 700),
-            chooseMillis(random, 300, 2000, 60_000)));
+            shortLog ? MILLISECONDS.toNanos(300) : chooseMillis(random, 2000, 60_000)));
   }
 
   public ClusterConfig withLimits(ReplicationOptions newReplication, NodeLimits newNodeLimits) {

@@ -47,6 +47,7 @@ public final class Liveness {
         && status.inDoubt().isEmpty()
         && status.lockCount() == 0
         && status.openTransactionCount() == 0
-        && status.waitingReadCount() == 0;
+        && status.waitingReadCount() == 0
+        && copy.getData().engine().getOpenReaderCount() == status.frozenCutCount();
   }
 }

@@ -55,7 +55,7 @@ public final class ReplicaConvergence {
     pendingCount++;
     router.call(
         copy,
-        new Request.Read(pin, ListProgram.createFullScan(copy.getShard())),
+        new Request.Read(pin, ListProgram.createFullScan(copy.getShard(), Integer.MAX_VALUE)),
         reply -> handleReply(copy, reply));
   }
 

@@ -161,7 +161,21 @@ final class Faults {
 
   private Cancellable restoreLater(SimulatedNode node) {
     DataDirectory backup = node.getData().createBackup();
-    return () -> loseData(node, () -> node.replaceData(backup)).cancel();
+    return () -> loseData(node, () -> node.replaceData(drawRestored(backup, node))).cancel();
+  }
+
+  /** Sometimes restores only the log or only the engine, as a careless copy of files does. */
+  private DataDirectory drawRestored(DataDirectory backup, SimulatedNode node) {
+    if (random.nextInt(4) > 0) {
+      return backup;
+    }
+    DataDirectory current = node.getData().createBackup();
+    DataDirectory mixed =
+        random.nextBoolean()
+            ? new DataDirectory(backup.log(), current.engine())
+            : new DataDirectory(current.log(), backup.engine());
+    mixed.log().markCorrupted();
+    return mixed;
   }
 
   private Cancellable wipe(SimulatedNode node) {

@@ -56,17 +56,18 @@ public final class SimulatedDisk {
     return backup;
   }
 
-  /**
-   * Returns whether {@link #corruptFile} ever ran on this disk or on the one that it is a backup
-   * of.
-   */
+  /** Records damage that was done on purpose, which a reader may report. Backups keep the mark. */
+  public void markCorrupted() {
+    corrupted = true;
+  }
+
   public boolean isCorrupted() {
     return corrupted;
   }
 
   /** Inverts one bit of a random file. */
   public void corruptFile(RandomGenerator random) {
-    corrupted = true;
+    markCorrupted();
     List<SimulatedFile> candidates =
         files.values().stream().filter(file -> file.getContent().getSize() > 0).toList();
     if (!candidates.isEmpty()) {

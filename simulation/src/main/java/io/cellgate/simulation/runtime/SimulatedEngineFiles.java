@@ -2,6 +2,7 @@ package io.cellgate.simulation.runtime;
 
 import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.KeyRange;
+import io.cellgate.node.state.ForwardingCursor;
 import io.cellgate.storage.Engine;
 import io.cellgate.storage.MemoryEngine;
 import io.cellgate.storage.Write;
@@ -20,13 +21,20 @@ public final class SimulatedEngineFiles {
 
   private final List<Batch> unflushedBatches = new ArrayList<>();
   private MemoryEngine durable = new MemoryEngine();
+  private int openReaderCount;
   private boolean full;
   private boolean stalled;
 
   /** Opens the engine, as {@code process} does at its start. */
   public Engine open(SimulatedProcess process) {
     flushPrefix(process.getRandom().nextInt(unflushedBatches.size() + 1));
+    openReaderCount = 0;
     return new OpenEngine(process);
+  }
+
+  /** Returns the cursors and snapshots that the running process has not closed. */
+  public int getOpenReaderCount() {
+    return openReaderCount;
   }
 
   public void setFull(boolean full) {
@@ -81,7 +89,7 @@ public final class SimulatedEngineFiles {
 
     @Override
     public Cursor scan(KeyRange range, boolean descending) {
-      return current.scan(range, descending);
+      return countCursor(current.scan(range, descending));
     }
 
     @Override
@@ -104,7 +112,25 @@ public final class SimulatedEngineFiles {
 
     @Override
     public Snapshot createSnapshot() {
-      return current.createSnapshot();
+      Snapshot snapshot = current.createSnapshot();
+      openReaderCount++;
+      return new Snapshot() {
+        @Override
+        public byte @Nullable [] get(byte[] key) {
+          return snapshot.get(key);
+        }
+
+        @Override
+        public Cursor scan(KeyRange range, boolean descending) {
+          return countCursor(snapshot.scan(range, descending));
+        }
+
+        @Override
+        public void close() {
+          openReaderCount--;
+          snapshot.close();
+        }
+      };
     }
 
     @Override
@@ -138,6 +164,17 @@ public final class SimulatedEngineFiles {
 
     @Override
     public void close() {}
+
+    private Cursor countCursor(Cursor cursor) {
+      openReaderCount++;
+      return new ForwardingCursor(cursor) {
+        @Override
+        public void close() {
+          openReaderCount--;
+          super.close();
+        }
+      };
+    }
 
     private void beginFileWrite() {
       process.beginDiskOperation();

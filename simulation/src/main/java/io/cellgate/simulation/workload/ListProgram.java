@@ -35,9 +35,9 @@ public final class ListProgram implements ShardProgram {
     return new ShardRequest(shard, ENCODED_PROGRAM, arguments.toByteArray(), null);
   }
 
-  /** Returns a request for all rows of {@code shard} in one page. */
-  public static ShardRequest createFullScan(int shard) {
-    return createRequest(shard, List.of(Statement.FULL_SCAN), 0, Integer.MAX_VALUE);
+  /** Returns a request for all rows of {@code shard}. */
+  public static ShardRequest createFullScan(int shard, int pageSize) {
+    return createRequest(shard, List.of(Statement.FULL_SCAN), 0, pageSize);
   }
 
   @Override

@@ -25,12 +25,17 @@ public final class PlanGenerator {
   private final SplittableRandom random;
   private final int shardCount;
   private final int rowsPerShard;
+
+  /** With the default timeout of 50 s, a deadlock that is not detected fails the liveness check. */
+  private final boolean usesLongLockTimeout;
+
   private final List<Supplier<SessionPlan>> shapes = new ArrayList<>();
 
   public PlanGenerator(SplittableRandom random, int shardCount) {
     this.random = random;
     this.shardCount = shardCount;
     this.rowsPerShard = 2 << random.nextInt(4);
+    this.usesLongLockTimeout = random.nextInt(4) == 0;
     shapes.add(this::drawTransfer);
     shapes.add(this::drawReplicaRead);
     List<Supplier<SessionPlan>> optionalShapes =
@@ -132,8 +137,8 @@ public final class PlanGenerator {
   }
 
   private SessionPlan createTransaction(Mode mode, Statement... statements) {
-    return SessionPlan.create(mode, statements)
-        .withLimit(MILLISECONDS.toNanos(100L << random.nextInt(7)));
+    long timeoutMillis = usesLongLockTimeout ? 50_000 : 100L << random.nextInt(7);
+    return SessionPlan.create(mode, statements).withLimit(MILLISECONDS.toNanos(timeoutMillis));
   }
 
   private Statement[] drawReads() {

@@ -41,7 +41,7 @@ public record Statement(
     return new Statement(operations, newDelayNanos, pageSize, rolledBack);
   }
 
-  Statement withPageSize(int newPageSize) {
+  public Statement withPageSize(int newPageSize) {
     return new Statement(operations, delayNanos, newPageSize, rolledBack);
   }
 

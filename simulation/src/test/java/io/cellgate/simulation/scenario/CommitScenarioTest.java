@@ -5,10 +5,12 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.shard.Cluster;
 import io.cellgate.simulation.cluster.Member;
 import io.cellgate.simulation.fault.CommitStep;
 import io.cellgate.simulation.runtime.Machine;
 import io.cellgate.simulation.runtime.SimulatedProcess;
+import io.cellgate.simulation.workload.ListProgram;
 import io.cellgate.simulation.workload.Operation.Kind;
 import io.cellgate.simulation.workload.Row;
 import io.cellgate.simulation.workload.SessionPlan;
@@ -16,6 +18,8 @@ import io.cellgate.simulation.workload.SessionPlan.Mode;
 import io.cellgate.simulation.workload.SessionRecord;
 import io.cellgate.simulation.workload.SessionRecord.Outcome;
 import io.cellgate.simulation.workload.Statement;
+import io.cellgate.transport.protocol.Reply;
+import io.cellgate.transport.protocol.Request;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -144,6 +148,28 @@ final class CommitScenarioTest extends Scenario {
     assertThat(countSeenWrites(run("b", planRead(Mode.CUT, otherRow).withToken(token))))
         .containsExactly(1);
     assertFailedWith(run("b", planRead(Mode.CUT, X).withToken(token)), ClusterError.NOT_FRESH);
+  }
+
+  @Test
+  void pagedScanDoesNotSkipAnOldCommitThatResolvesAboveItsCut() {
+    Row lastRow = new Row(0, 8);
+    run("a", planWrite(X));
+    // Shard 1 prepares 500 ms after shard 0, and stops before shard 0 can ask it.
+    getRouter("a").setResolveDelay(SECONDS.toNanos(7));
+    strikeAt(CommitStep.PREPARE, 1, router -> router.stall(MILLISECONDS.toNanos(500)));
+    SessionRecord write = start("a", planWrite(lastRow, Y));
+    while (!write.isFinished()) {
+      runForMillis(1);
+    }
+    cluster.getCopies(1).forEach(Member::losePower);
+    assertThat(write.getError()).isNull();
+    runForMillis(5500);
+
+    // The first page ends before the row, and no later page is checked for freshness.
+    Request.Pin pin =
+        new Request.Pin(write.getPosition() - 1, Cluster.MAX_STALENESS_NANOS, SECONDS.toNanos(3));
+    assertThat(callDirectly(getCopy(0, 2), new Request.Read(pin, ListProgram.createFullScan(0, 1))))
+        .isInstanceOf(Reply.TooOld.class);
   }
 
   /** Jepsen's analysis of TiDB 2.1.7. */

@@ -100,6 +100,15 @@ final class PositionScenarioTest extends Scenario {
     assertThat(write.getPosition()).isLessThan(futureToken - SECONDS.toNanos(3000));
   }
 
+  @Test
+  void routerWithoutReportsStillKeepsOneCut() {
+    getRouter("c").crash();
+    getRouter("c").start();
+    runForMillis(1);
+
+    assertThat(getRouter("c").findGateway().cluster().chooseCut(0)).isPositive();
+  }
+
   /** pingcap/tidb#56809. */
   @Test
   void copyValidatesEveryCutThatItIsAskedFor() {

@@ -12,14 +12,18 @@ import io.cellgate.simulation.cluster.SimulatedNode;
 import io.cellgate.simulation.cluster.SimulatedNode.DataDirectory;
 import io.cellgate.simulation.runtime.Machine;
 import io.cellgate.simulation.workload.Operation.Kind;
+import io.cellgate.simulation.workload.Row;
 import io.cellgate.simulation.workload.SessionPlan;
 import io.cellgate.simulation.workload.SessionPlan.Mode;
 import io.cellgate.simulation.workload.SessionRecord;
 import io.cellgate.simulation.workload.Statement;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Ways in which other databases answered from, or waited for, a copy that was not fit for it. */
 final class ReplicaScenarioTest extends Scenario {
@@ -123,6 +127,51 @@ final class ReplicaScenarioTest extends Scenario {
     simulation.waitForSessions();
 
     assertThat(countSeenWrites(snapshot)).containsExactly(1, 1);
+  }
+
+  @Test
+  void frozenCutOfADeadRouterExpires() {
+    start(
+        "c",
+        SessionPlan.create(
+            Mode.LONG_SNAPSHOT, Statement.create(Kind.GET, X).withDelay(SECONDS.toNanos(5))));
+    runForMillis(1000);
+    assertThat(cluster.getNodes()).anyMatch(copy -> copy.findStatus().frozenCutCount() > 0);
+    getRouter("c").losePower();
+    runForMillis(31_000);
+
+    assertThat(cluster.getNodes())
+        .allMatch(copy -> copy.getData().engine().getOpenReaderCount() == 0);
+  }
+
+  @Test
+  void copyCatchesUpBySnapshotOnceItsDiskHasSpace() {
+    SimulatedNode replica = getCopy(0, 4);
+    runForMillis(15_000);
+    replica.replaceData(DataDirectory.createEmpty());
+    replica.getData().engine().setFull(true);
+    addFault(() -> replica.getData().engine().setFull(false));
+    replica.start();
+    runForMillis(5000);
+
+    assertThat(replica.findStatus().role()).isEqualTo(NodeStatus.Role.RECOVERING);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b"})
+  void noReadIsRefusedThroughASiteLoss(String lostSite) {
+    List<SessionRecord> reads = new ArrayList<>();
+    for (int round = 0; round < 400; round++) {
+      if (round == 40) {
+        cluster.getMembers(lostSite).forEach(Member::losePower);
+      }
+      reads.add(start("c", planRead(Mode.CUT, X, Y)));
+      start("c", planWrite(new Row(0, round % 16), new Row(1, round % 16)));
+      runForMillis(25);
+    }
+    simulation.waitForSessions();
+
+    assertThat(reads).allMatch(SessionRecord::isSuccessful);
   }
 
   /** camunda/camunda#30290. */

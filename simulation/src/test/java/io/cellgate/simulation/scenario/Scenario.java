@@ -166,11 +166,15 @@ abstract class Scenario {
 
   /** Asks {@code copy} for all its rows at {@code position}, as a confused router could. */
   Reply readDirectly(SimulatedNode copy, long position, long maxStalenessNanos) {
-    List<Reply> replies = new ArrayList<>();
     Request.Pin pin = new Request.Pin(position, maxStalenessNanos, SECONDS.toNanos(1));
-    getRouter(copy.getMachine().getSite())
-        .call(
-            copy, new Request.Read(pin, ListProgram.createFullScan(copy.getShard())), replies::add);
+    return callDirectly(
+        copy,
+        new Request.Read(pin, ListProgram.createFullScan(copy.getShard(), Integer.MAX_VALUE)));
+  }
+
+  Reply callDirectly(SimulatedNode copy, Request request) {
+    List<Reply> replies = new ArrayList<>();
+    getRouter(copy.getMachine().getSite()).call(copy, request, replies::add);
     simulation.waitUntilSolved(() -> replies.isEmpty() ? copy + " does not answer" : null);
     return replies.getFirst();
   }
