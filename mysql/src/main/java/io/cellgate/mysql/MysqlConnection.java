@@ -53,7 +53,7 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
   private Cancellable loginTimeout = Cancellable.NONE;
   private Cancellable writeTimeout = Cancellable.NONE;
   private Cancellable idleCheck = Cancellable.NONE;
-  private long lastCommandNanos;
+  private long lastActivityNanos;
 
   public MysqlConnection(Channel channel, int id, ServerSettings settings) {
     this.channel = channel;
@@ -109,15 +109,15 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
     return channel.isWritable();
   }
 
-  /** Returns the time since the last command started. */
-  public Duration getTimeSinceLastCommand() {
-    return Duration.ofNanos(channel.eventLoop().ticker().nanoTime() - lastCommandNanos);
+  /** Returns the time since a command last started or ended. */
+  public Duration getTimeSinceActivity() {
+    return Duration.ofNanos(channel.eventLoop().ticker().nanoTime() - lastActivityNanos);
   }
 
-  /** Closes the connection when it is idle and its last command started {@code timeout} ago. */
+  /** Closes the connection once it has been idle for {@code timeout}. */
   public void setIdleTimeout(Duration timeout) {
     idleCheck.cancel();
-    Duration remaining = isCommandRunning ? timeout : timeout.minus(getTimeSinceLastCommand());
+    Duration remaining = isCommandRunning ? timeout : timeout.minus(getTimeSinceActivity());
     if (!remaining.isPositive()) {
       close();
     } else if (!isClosed) {
@@ -238,7 +238,9 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
     if (!isAuthenticated) {
       isAuthenticated = true;
       loginTimeout.cancel();
+      loginTimeout = Cancellable.NONE;
     }
+    recordActivity();
     sequence.reset();
     decoder.releaseMemory();
     awaitPayload();
@@ -295,7 +297,7 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
         return;
       }
       isCommandRunning = true;
-      lastCommandNanos = channel.eventLoop().ticker().nanoTime();
+      recordActivity();
       if (isAuthenticated) {
         runCommand(payload);
       } else {
@@ -313,6 +315,10 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
       }
       responses.writeError(e);
     }
+  }
+
+  private void recordActivity() {
+    lastActivityNanos = channel.eventLoop().ticker().nanoTime();
   }
 
   private ByteBuf takeInput() {

@@ -139,6 +139,14 @@ class MysqlConnectionTest {
   }
 
   @Test
+  void fieldListHasNoHeaderAndEndsWithEof() {
+    WireClient client = WireClient.connect(0);
+    client.sendCommand(0x04, "7400");
+    assertThat(client.readPayload()).startsWith(3, 'd', 'e', 'f').endsWith(0xFB);
+    assertThat(client.readPayload()).startsWith(0xFE);
+  }
+
+  @Test
   void unknownCommandKeepsConnectionOpen() {
     WireClient client = WireClient.connect(0);
     client.sendCommand(0x7F, "");

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One row of SHOW PROCESSLIST.
  *
- * @param seconds since the last command started
+ * @param seconds since a command last started or ended
  * @param statementText null if the connection is idle
  */
 record ConnectionStatus(

@@ -184,7 +184,7 @@ final class Session implements CommandHandler {
         state.getUser(),
         connection.getClientAddress(),
         state.getDatabase(),
-        connection.getTimeSinceLastCommand().toSeconds(),
+        connection.getTimeSinceActivity().toSeconds(),
         transaction.isOpen(),
         responder.getStatementText());
   }
@@ -200,8 +200,7 @@ final class Session implements CommandHandler {
       }
       responder.setNextStatement(() -> executeText(payload, nextOffset));
     }
-    StatementTemplate template =
-        server.statements.getTemplate(normalized, nextOffset - offset, state.getDatabase());
+    StatementTemplate template = server.statements.getTemplate(normalized, state.getDatabase());
     List<Literal> literals = normalized.getParameters();
     @Nullable Object[] parameters = new Object[literals.size()];
     for (int index = 0; index < parameters.length; index++) {

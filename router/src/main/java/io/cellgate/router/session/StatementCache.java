@@ -32,8 +32,7 @@ final class StatementCache {
           .<Key, Entry>weigher((_, entry) -> estimateBytes(entry.textLength()))
           .build();
 
-  StatementTemplate getTemplate(
-      NormalizedStatement normalized, int textLength, @Nullable String database) {
+  StatementTemplate getTemplate(NormalizedStatement normalized, @Nullable String database) {
     StatementShape shape = normalized.getShape();
     Entry entry = shape == null ? null : entries.getIfPresent(new Key(shape, database));
     if (entry != null) {
@@ -43,7 +42,7 @@ final class StatementCache {
         new ParsedStatement(normalized.parse(), normalized.getParameters().size(), null);
     StatementTemplate template = new StatementTemplate(parsed, database);
     if (shape != null) {
-      entries.put(new Key(shape, database), new Entry(template, textLength));
+      entries.put(new Key(shape, database), new Entry(template, shape.getLength()));
     }
     return template;
   }

@@ -24,9 +24,6 @@ final class StatementDispatcher {
   private final QueryRunner queries;
   private Cancellable runningDdl = Cancellable.NONE;
 
-  /** Whether LOCK TABLES was accepted, so that UNLOCK TABLES commits. */
-  private boolean isTableLockPending;
-
   StatementDispatcher(SessionState state, Responder responder) {
     this.state = state;
     this.transaction = state.transaction;
@@ -177,13 +174,13 @@ final class StatementDispatcher {
       throw SqlError.unsupported(
           "LOCK TABLES; use SELECT ... FOR UPDATE, or dump with --single-transaction");
     }
-    isTableLockPending = true;
+
     commitAndRun(responder::sendOk);
   }
 
+  /** Commits only where {@link #lockTables} is accepted; a dump sends it inside its snapshot. */
   private void unlockTables() {
-    if (isTableLockPending) {
-      isTableLockPending = false;
+    if (state.getSettings().isRestoringDump()) {
       commitAndRun(responder::sendOk);
     } else {
       responder.sendOk();

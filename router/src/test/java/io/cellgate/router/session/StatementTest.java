@@ -5,10 +5,13 @@ import static io.cellgate.router.session.Sql.execute;
 import static io.cellgate.router.session.Sql.queryRow;
 import static io.cellgate.router.session.Sql.queryRows;
 import static io.cellgate.router.session.Sql.readRows;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayInputStream;
 import java.math.BigDecimal;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -162,6 +165,17 @@ class StatementTest extends SessionFixture {
   }
 
   @Test
+  void malformedPacketClosesOnlyItsConnection() throws Exception {
+    int port = server.startRouter(SessionLimits.DEFAULT, null);
+    Connection bystander = server.connect(port);
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      socket.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(UTF_8));
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8)).contains("sequence id");
+    }
+    assertThat(queryRow(bystander, TOTAL)).isEqualTo("60");
+  }
+
+  @Test
   void unreadResultPausesItsScanButNotOtherConnections() throws SQLException {
     int rowCount = 640;
     execute(connection, "CREATE TABLE t (id INT PRIMARY KEY, body MEDIUMTEXT)");
@@ -178,5 +192,9 @@ class StatementTest extends SessionFixture {
     assertThat(queryRows(connection, "SHOW PROCESSLIST"))
         .anyMatch(row -> row.endsWith("SELECT * FROM t"));
     assertThat(readRows(rows)).hasSize(rowCount);
+
+    streaming.executeQuery("SELECT * FROM t");
+    streaming.getConnection().abort(Runnable::run);
+    TestServer.waitUntil(() -> cluster.openSessionCount.get() == 0);
   }
 }

@@ -56,6 +56,13 @@ class TransactionTest extends SessionFixture {
   }
 
   @Test
+  void explainNamesCopiesOfCurrentTransaction() throws SQLException {
+    assertThat(queryRow(connection, "EXPLAIN " + TOTAL)).contains("shard-0-replica");
+    execute(connection, "BEGIN");
+    assertThat(queryRow(connection, "EXPLAIN " + TOTAL)).contains("shard-0-primary");
+  }
+
+  @Test
   void setTransactionAppliesToNextTransactionOnly() throws SQLException {
     execute(connection, "SET TRANSACTION READ ONLY", "BEGIN", TOTAL);
     assertFails(connection, "SET TRANSACTION READ WRITE", 1568);

@@ -100,8 +100,9 @@ class VariablesTest extends SessionFixture {
         .containsExactly("autocommit|ON");
     assertThat(queryRows(connection, "SHOW VARIABLES WHERE Variable_name IN ('read_mode', 'x')"))
         .containsExactly("read_mode|replica");
-    assertThat(queryRow(connection, "SHOW STATUS LIKE 'sql_primary_statements_total'"))
-        .endsWith("|1");
+    execute(connection, TOTAL, TOTAL);
+    assertThat(queryRows(connection, "SHOW STATUS LIKE '%_statements'"))
+        .containsExactly("Primary_statements|1", "Replica_statements|2");
     assertThat(queryRows(connection, "SHOW WARNINGS")).isEmpty();
     assertFails(connection, "SELECT * FROM missing", 1146);
     assertThat(queryRow(connection, "SHOW WARNINGS")).startsWith("Error|1146|");

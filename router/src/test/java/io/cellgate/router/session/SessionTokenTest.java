@@ -6,6 +6,7 @@ import static io.cellgate.router.session.Sql.queryRow;
 import static io.cellgate.router.session.Sql.queryRows;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import com.mysql.cj.jdbc.JdbcConnection;
 import io.cellgate.core.position.PositionToken;
@@ -17,7 +18,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class PositionTokenTest extends SessionFixture {
+class SessionTokenTest extends SessionFixture {
   private static final String TOKEN = "SELECT @@position_token";
 
   @Test
@@ -109,8 +110,7 @@ class PositionTokenTest extends SessionFixture {
     String expected =
         "\t%s\t%d\t\\d\tcopy\n"
             .formatted(queryRow(logged, "SELECT CONNECTION_ID()"), getPosition(logged));
-    TestServer.waitUntil(() ->
-        org.assertj.core.util.Files.contentOf(file.toFile(), UTF_8).matches("(?s)#.*" + expected));
+    TestServer.waitUntil(() -> contentOf(file.toFile(), UTF_8).matches("(?s)#.*" + expected));
   }
 
   private static long getPosition(Connection connection) throws SQLException {
