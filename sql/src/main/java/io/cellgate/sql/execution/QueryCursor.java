@@ -104,11 +104,14 @@ final class QueryCursor {
     if (projection.distinct()) {
       source = new DistinctFilter(source, execution.memory);
     }
-    return projection.sorted() ? source : new RowSort(source, endIndex, execution.memory);
+    int runBytes = execution.context.environment().getResources().getPageLimits(1).byteCount();
+    return projection.sorted() ? source : new RowSort(source, endIndex, runBytes, execution.memory);
   }
 
   private RowSource combineShards(boolean sorted) {
-    return sorted && streams.size() > 1 ? new ShardMerge(streams) : new ShardConcatenation(streams);
+    return sorted && streams.size() > 1
+        ? new SortedMerge(streams)
+        : new ShardConcatenation(streams);
   }
 
   private void fetchPages() {
@@ -118,7 +121,7 @@ final class QueryCursor {
     for (ShardStream stream : streams) {
       ShardRequest request = stream.getRequestToSend();
       if (request == null) {
-        isLast &= stream.hasLastPage();
+        isLast &= stream.isFinished();
       } else {
         fetched.add(stream);
         requests.add(request);

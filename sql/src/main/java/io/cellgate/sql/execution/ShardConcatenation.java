@@ -28,7 +28,7 @@ final class ShardConcatenation implements RowSource {
   @Override
   public boolean isFinished() {
     for (ShardStream stream : streams) {
-      if (!stream.hasLastPage()) {
+      if (!stream.isFinished()) {
         return false;
       }
     }

@@ -2,7 +2,6 @@ package io.cellgate.sql.execution;
 
 import static java.util.Objects.requireNonNull;
 
-import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.sql.program.EncodedRow;
@@ -11,9 +10,9 @@ import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 
 /** The pages of one shard that the router has not yet consumed. */
-final class ShardStream {
+final class ShardStream implements RowSource {
   private final QueryMemory memory;
-  private final Deque<ByteReader> pages = new ArrayDeque<>(2);
+  private final Deque<RowBuffer> pages = new ArrayDeque<>(2);
   private @Nullable ShardRequest nextRequest;
 
   ShardStream(ShardRequest firstRequest, QueryMemory memory) {
@@ -26,7 +25,8 @@ final class ShardStream {
     return pages.size() < 2 ? nextRequest : null;
   }
 
-  boolean hasLastPage() {
+  @Override
+  public boolean isFinished() {
     return nextRequest == null;
   }
 
@@ -35,19 +35,19 @@ final class ShardStream {
     nextRequest =
         continuation == null ? null : requireNonNull(nextRequest).withContinuation(continuation);
     if (page.output().length > 0) {
-      memory.addBytes(page.output().length);
-      pages.add(new ByteReader(page.output()));
+      pages.add(new RowBuffer(page.output(), memory));
     }
   }
 
-  @Nullable EncodedRow pollRow() {
-    ByteReader page = pages.peekFirst();
+  @Override
+  public @Nullable EncodedRow pollRow() {
+    RowBuffer page = pages.peekFirst();
     if (page == null) {
       return null;
     }
-    EncodedRow row = EncodedRow.readFrom(page);
-    if (page.getRemaining() == 0) {
-      memory.addBytes(-pages.removeFirst().getBuffer().length);
+    EncodedRow row = page.pollRow();
+    if (page.isFinished()) {
+      pages.removeFirst();
     }
     return row;
   }

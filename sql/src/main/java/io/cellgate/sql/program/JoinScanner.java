@@ -12,6 +12,7 @@ import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.type.Values;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * charge, so that each page makes progress however small its budget is.
  */
 final class JoinScanner {
+  private record Lookup(byte[] key, byte @Nullable [] value) {}
+
   private final List<TableScan> scans;
   private final boolean locking;
   private final ShardView view;
@@ -34,6 +37,7 @@ final class JoinScanner {
   private final byte[] @Nullable [] unlockedKeys;
 
   private final boolean[] matched;
+  private final @Nullable Lookup[] lastLookups;
   private final Deque<ScanPosition> stopPositions = new ArrayDeque<>();
 
   /** The positions that the levels have yet to reach, outermost first. */
@@ -55,6 +59,7 @@ final class JoinScanner {
     row = new JoinedRow(scans);
     unlockedKeys = new byte[scans.size()][];
     matched = new boolean[scans.size()];
+    lastLookups = new Lookup[scans.size()];
   }
 
   /** Takes and returns a continuation as {@link ShardProgram#execute} does. */
@@ -116,7 +121,7 @@ final class JoinScanner {
     }
     TableScan scan = scans.get(level);
     if (span.end() == null) {
-      byte[] value = readValue(span.start(), locking && scan.path().index().isPrimary());
+      byte[] value = readSingleKey(level, span.start());
       boolean proceeds = value == null || visitEntry(level, span.start(), value, true);
       resumePositions.clear();
       return proceeds || stopAt(level, spanIndex, null);
@@ -126,20 +131,33 @@ final class JoinScanner {
     KeySpan remaining = resumeKey == null ? span : span.getPartFrom(resumeKey, descending);
     KeyRange range = new KeyRange(remaining.start(), requireNonNull(remaining.end()));
     try (Cursor cursor = view.scan(range, descending)) {
+      // Most scans do not need their keys, and fetching one costs as much as fetching the row.
+      boolean needsKeys = locking || scan.indexOnly();
       // The charge for the span covers its first entry.
       for (boolean isFirst = true; cursor.advance(); isFirst = false) {
-        byte[] key = cursor.getKey();
         if (!isFirst && !chargeKey()) {
-          return suspendAt(level, spanIndex, key);
+          return suspendAt(level, spanIndex, cursor.getKey());
         }
+        byte[] key = needsKeys ? cursor.getKey() : EncodedRow.NO_KEY;
         boolean proceeds = visitEntry(level, key, cursor.getValue(), false);
         resumePositions.clear();
         if (!proceeds) {
-          return stopAt(level, spanIndex, key);
+          return stopAt(level, spanIndex, cursor.getKey());
         }
       }
     }
     return true;
+  }
+
+  /** Consecutive rows of a join often have the same parent row, which is then read only once. */
+  private byte @Nullable [] readSingleKey(int level, byte[] key) {
+    Lookup lookup = lastLookups[level];
+    if (lookup == null || !Arrays.equals(lookup.key, key)) {
+      boolean locksFirst = locking && scans.get(level).path().index().isPrimary();
+      lookup = new Lookup(key, readValue(key, locksFirst));
+      lastLookups[level] = lookup;
+    }
+    return lookup.value;
   }
 
   private boolean visitEntry(int level, byte[] key, byte[] value, boolean isSingleKey) {

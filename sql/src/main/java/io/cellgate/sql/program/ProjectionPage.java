@@ -72,9 +72,7 @@ final class ProjectionPage implements PageWriter {
   @Override
   public void finishPage() {
     if (topRows != null) {
-      for (EncodedRow row = topRows.pollFirstRow(); row != null; row = topRows.pollFirstRow()) {
-        row.writeTo(output);
-      }
+      topRows.drainTo(output);
     }
   }
 }
