@@ -1,6 +1,7 @@
 package io.cellgate.sql.execution;
 
 import io.cellgate.core.runtime.Callback;
+import io.cellgate.sql.catalog.RowIdColumn;
 import io.cellgate.sql.plan.EncodedProgram;
 import io.cellgate.sql.plan.Operation;
 import io.cellgate.sql.program.InsertProgram;
@@ -103,8 +104,9 @@ final class InsertExecution extends WriteExecution {
     for (@Nullable Object[] values : rows) {
       long generatedId = 0;
       if (idColumn >= 0 && values[idColumn] == null) {
-        generatedId = nextId++;
-        values[idColumn] = table.columns().get(idColumn).convertValue(generatedId);
+        values[idColumn] = table.columns().get(idColumn).convertValue(nextId);
+        generatedId = idColumn < RowIdColumn.getFirstVisibleColumn(table) ? 0 : nextId;
+        nextId++;
       }
       int shard =
           ShardHash.getShard(shardKeyType, values[table.shardKeyColumn()], context.getShardCount());

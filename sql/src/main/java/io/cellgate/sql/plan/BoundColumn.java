@@ -1,5 +1,6 @@
 package io.cellgate.sql.plan;
 
+import io.cellgate.sql.catalog.RowIdColumn;
 import io.cellgate.sql.expression.ColumnSlot;
 import io.cellgate.sql.schema.ColumnDefinition;
 
@@ -11,6 +12,11 @@ record BoundColumn(BoundTable table, int column) {
 
   boolean hasName(String name) {
     return getDefinition().name().equalsIgnoreCase(name);
+  }
+
+  /** Returns false for the generated key of a table that declares none. */
+  boolean isVisible() {
+    return column >= RowIdColumn.getFirstVisibleColumn(table.getDefinition());
   }
 
   ColumnSlot toExpression() {

@@ -6,6 +6,7 @@ import io.cellgate.sql.ast.Expression.Column;
 import io.cellgate.sql.ast.Expression.InsertedValue;
 import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.ast.TableSource;
+import io.cellgate.sql.catalog.RowIdColumn;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.ColumnSlot;
 import io.cellgate.sql.program.GuardedTable;
@@ -62,7 +63,9 @@ final class InsertPlanner {
 
   private List<Integer> getInsertedColumns() {
     if (insert.columns().isEmpty()) {
-      return IntStream.range(0, columnCount).boxed().toList();
+      return IntStream.range(RowIdColumn.getFirstVisibleColumn(table.definition()), columnCount)
+          .boxed()
+          .toList();
     }
     Set<Integer> columns = new LinkedHashSet<>();
     for (String name : insert.columns()) {

@@ -126,7 +126,7 @@ final class SelectList {
           ? SqlError.NO_TABLES_USED.toException("No tables used")
           : SqlError.DROP_UNKNOWN_TABLE.toException("Unknown table '" + table.name() + "'");
     }
-    return columns;
+    return columns.stream().filter(BoundColumn::isVisible).toList();
   }
 
   private ResultColumn describeColumn(String name, BoundExpression output, boolean hasEmptyGroup) {

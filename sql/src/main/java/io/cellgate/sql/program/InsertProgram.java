@@ -5,6 +5,7 @@ import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.ShardProgram;
 import io.cellgate.core.shard.ShardView;
 import io.cellgate.sql.ast.Statement.Insert.Mode;
+import io.cellgate.sql.catalog.RowIdColumn;
 import io.cellgate.sql.schema.StoredRow;
 import io.cellgate.sql.type.Row;
 import io.cellgate.sql.type.Values;
@@ -79,7 +80,10 @@ public record InsertProgram(GuardedTable table, Mode mode, @Nullable RowUpdate u
 
   private long readId(Row row) {
     int column = table.findAutoIncrementColumn();
-    return column >= 0 && row.getValue(column) instanceof Number id ? id.longValue() : 0;
+    return column >= RowIdColumn.getFirstVisibleColumn(table.definition())
+            && row.getValue(column) instanceof Number id
+        ? id.longValue()
+        : 0;
   }
 
   public byte[] encode() {
