@@ -1,5 +1,6 @@
 package io.cellgate.router.session;
 
+import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.AccessLevel;
 import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.ast.Select;
@@ -19,10 +20,8 @@ final class AccessControl {
 
   static void checkAccess(AccessLevel required, SessionState state) {
     if (required != AccessLevel.NONE && !state.hasAccess(required)) {
-      SessionError error =
-          required == AccessLevel.ADMIN
-              ? SessionError.RIGHTS_REQUIRED
-              : SessionError.COMMAND_DENIED;
+      SqlError error =
+          required == AccessLevel.ADMIN ? SqlError.RIGHTS_REQUIRED : SqlError.COMMAND_DENIED;
       throw error.toException(
           "Command denied to user '%s': it needs %s rights"
               .formatted(

@@ -11,6 +11,7 @@ import io.cellgate.core.shard.ShardSession;
 import io.cellgate.mysql.ResponseWriter;
 import io.cellgate.mysql.ResultColumns;
 import io.cellgate.router.session.StatementTemplate.CompiledPlan;
+import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.Select;
 import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.catalog.Catalog;
@@ -252,7 +253,7 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
 
   private void interruptAfterTimeout(long timeoutNanos) {
     interrupt(
-        SessionError.STATEMENT_TIMEOUT.toException(
+        SqlError.STATEMENT_TIMEOUT.toException(
             "Query execution was interrupted: it exceeded its limit of %d ms"
                 .formatted(Duration.ofNanos(timeoutNanos).toMillis())));
   }

@@ -1,5 +1,6 @@
 package io.cellgate.router.session;
 
+import io.cellgate.sql.SqlError;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -27,7 +28,7 @@ final class Savepoints {
   void add(String name, int id) {
     entries.removeIf(entry -> entry.name().equalsIgnoreCase(name));
     if (entries.size() >= MAX_COUNT) {
-      throw SessionError.LIMIT_REACHED.toException(
+      throw SqlError.LIMIT_REACHED.toException(
           "A transaction is limited to " + MAX_COUNT + " savepoints");
     }
     entries.add(new Savepoint(name, id));
@@ -54,6 +55,6 @@ final class Savepoints {
         return index;
       }
     }
-    throw SessionError.UNKNOWN_SAVEPOINT.toException("SAVEPOINT " + name + " does not exist");
+    throw SqlError.UNKNOWN_SAVEPOINT.toException("SAVEPOINT " + name + " does not exist");
   }
 }

@@ -89,12 +89,11 @@ final class StatementDispatcher {
     Consumer<List<Boolean>> respond =
         results -> {
           if (results.isEmpty()) {
-            throw SessionError.UNKNOWN_CONNECTION.toException(
+            throw SqlError.UNKNOWN_CONNECTION.toException(
                 "Unknown thread id: " + id + "; KILL reaches only this router's connections");
           }
           if (!results.getFirst()) {
-            throw SessionError.NOT_CONNECTION_OWNER.toException(
-                "You are not owner of thread " + id);
+            throw SqlError.NOT_CONNECTION_OWNER.toException("You are not owner of thread " + id);
           }
           responder.sendOk();
         };

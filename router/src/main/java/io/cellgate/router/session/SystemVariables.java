@@ -1,5 +1,6 @@
 package io.cellgate.router.session;
 
+import io.cellgate.sql.SqlError;
 import io.cellgate.sql.type.Collation;
 import io.cellgate.sql.type.Values;
 import java.util.HashMap;
@@ -58,7 +59,7 @@ final class SystemVariables {
   Definition getDefinition(String name) {
     Definition definition = definitions.get(name);
     if (definition == null) {
-      throw SessionError.UNKNOWN_VARIABLE.toException("Unknown system variable '" + name + "'");
+      throw SqlError.UNKNOWN_VARIABLE.toException("Unknown system variable '" + name + "'");
     }
     return definition;
   }

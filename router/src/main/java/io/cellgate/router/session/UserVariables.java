@@ -1,6 +1,7 @@
 package io.cellgate.router.session;
 
 import io.cellgate.mysql.MemoryBudget;
+import io.cellgate.sql.SqlError;
 import io.cellgate.sql.type.TextFormat;
 import java.util.Collections;
 import java.util.HashMap;
@@ -38,7 +39,7 @@ final class UserVariables {
       byteCount += value == null ? 0 : TextFormat.toBytes(value).length;
     }
     if (byteCount > MAX_BYTES) {
-      throw SessionError.LIMIT_REACHED.toException(
+      throw SqlError.LIMIT_REACHED.toException(
           "User variables of a connection are limited to " + MAX_BYTES + " bytes");
     }
     memoryBudget.reserve(byteCount - reservedBytes);

@@ -70,7 +70,7 @@ final class VariableAssignment {
       return;
     }
     if (transaction.isOpen()) {
-      throw SessionError.TRANSACTION_IN_PROGRESS.toException(
+      throw SqlError.TRANSACTION_IN_PROGRESS.toException(
           "Transaction characteristics can't be changed while a transaction is in progress");
     }
     if (isReadOnly != null) {
@@ -97,7 +97,7 @@ final class VariableAssignment {
     Definition definition = getDefinition(name);
     Converter converter = definition.converter();
     if (converter == null) {
-      throw SessionError.READ_ONLY_VARIABLE.toException(
+      throw SqlError.READ_ONLY_VARIABLE.toException(
           "Variable '" + name + "' is a read only variable");
     }
     systemValues.put(definition.name(), converter.convert(name, value));
@@ -113,7 +113,7 @@ final class VariableAssignment {
         changed.maxStalenessNanos < current.maxStalenessNanos
             || (changed.readsPrimaries && !current.readsPrimaries);
     if (asksForFresherReads && transaction.hasFixedCut()) {
-      throw SessionError.TRANSACTION_IN_PROGRESS.toException(
+      throw SqlError.TRANSACTION_IN_PROGRESS.toException(
           "read_mode and max_staleness can't be tightened after a transaction has chosen its cut");
     }
     if (changed.isAutocommit && !current.isAutocommit) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.router.session.SystemVariables.Converter;
+import io.cellgate.sql.SqlError;
 import io.cellgate.sql.type.Numbers;
 import io.cellgate.sql.type.TextFormat;
 import java.math.BigDecimal;
@@ -137,7 +138,7 @@ final class VariableValues {
   }
 
   private static DatabaseException createError(String name, String text, String expected) {
-    return SessionError.WRONG_VARIABLE_VALUE.toException(
+    return SqlError.WRONG_VARIABLE_VALUE.toException(
         "Variable '%s' can't be set to the value of '%.64s': expected %s"
             .formatted(name, text, expected));
   }
