@@ -1,0 +1,166 @@
+package io.cellgate.cli.differential;
+
+import io.cellgate.cli.differential.GeneratedStatement.Kind;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Generates SELECT statements whose results do not depend on the plan. */
+final class QueryGenerator {
+  private static final List<Domain> DOMAINS = List.of(Domain.values());
+
+  private final Random random;
+  private final List<Table> tables;
+
+  QueryGenerator(Random random, List<Table> tables) {
+    this.random = random;
+    this.tables = tables;
+  }
+
+  GeneratedStatement generateQuery() {
+    Table table = tables.get(random.nextInt(tables.size()));
+    Source source =
+        random.nextInt(6) == 0
+            ? generateJoin()
+            : new Source(table.name(), table.columns(), table.getPrimaryKey());
+    ExpressionGenerator expressions = new ExpressionGenerator(random, source.columns());
+    return switch (random.nextInt(12)) {
+      case 0, 1, 2 -> generateAggregation(source, expressions);
+      case 3 -> generateRiskyQuery(source, expressions);
+      case 4 ->
+          new GeneratedStatement(
+              "SELECT DISTINCT %s FROM %s%s"
+                  .formatted(
+                      generateSortKey(source, expressions),
+                      source.sql(),
+                      generateWhere(random, expressions)),
+              Kind.GROUPS);
+      default -> generateSelect(source, expressions);
+    };
+  }
+
+  static String generateWhere(Random random, ExpressionGenerator expressions) {
+    List<String> conditions =
+        Stream.generate(() ->
+                random.nextInt(3) == 0
+                    ? expressions.expand("{condition}")
+                    : expressions.generateSeekCondition())
+            .limit(random.nextInt(3))
+            .toList();
+    return conditions.isEmpty()
+        ? ""
+        : " WHERE " + String.join(random.nextInt(3) == 0 ? " OR " : " AND ", conditions);
+  }
+
+  private GeneratedStatement generateSelect(Source source, ExpressionGenerator expressions) {
+    String items =
+        random.nextInt(6) == 0
+            ? "*"
+            : generateList(() -> expressions.generateExpression(expressions.choose(DOMAINS)));
+    String sql = "SELECT " + items + " FROM " + source.sql() + generateWhere(random, expressions);
+    if (random.nextBoolean()) {
+      return new GeneratedStatement(sql, Kind.UNORDERED_ROWS);
+    }
+    String direction = expressions.expand("ASC|DESC");
+    Stream<String> sortKeys =
+        Stream.generate(
+                () -> generateSortKey(source, expressions) + " " + expressions.expand("ASC|DESC"))
+            .limit(random.nextInt(3));
+    String orderBy =
+        Stream.concat(
+                sortKeys,
+                source.uniqueKey().stream().map(column -> column.name() + " " + direction))
+            .collect(Collectors.joining(", "));
+    return new GeneratedStatement(
+        sql
+            + " ORDER BY "
+            + orderBy
+            + " "
+            + expressions.expand("LIMIT 1| |LIMIT 5|LIMIT 3 OFFSET 2|LIMIT 1, 4|LIMIT 0"),
+        Kind.ORDERED_ROWS);
+  }
+
+  private GeneratedStatement generateAggregation(Source source, ExpressionGenerator expressions) {
+    String aggregates =
+        generateList(() ->
+            expressions.expand(
+                """
+                COUNT(*)|COUNT({any})|COUNT(DISTINCT {any})|SUM({integer})|SUM({wide_integer})|SUM(ROUND({decimal}, 3))
+                SUM(DISTINCT {integer})|AVG({integer} + 10000000)|AVG(ROUND({decimal}, 2))|AVG(DISTINCT {integer} % 10)|SUM(FLOOR({double} * 8))
+                MIN({any})|MAX({any})|MAX({bytes})|MIN({double})|COUNT(*) * 2 + MAX({integer})
+                COALESCE(SUM({integer} * 1.5), 0)|SUM({integer}) / COUNT(*)
+                """));
+    String from = " FROM " + source.sql() + generateWhere(random, expressions);
+    if (random.nextInt(3) == 0) {
+      return new GeneratedStatement("SELECT " + aggregates + from, Kind.GROUPS);
+    }
+    return new GeneratedStatement(
+        "SELECT %s AS g, COUNT(*) AS n, %s%s GROUP BY %s %s"
+            .formatted(
+                generateSortKey(source, expressions),
+                aggregates,
+                from,
+                expressions.expand("g|1"),
+                expressions.expand(
+                    "HAVING n > 1| | |HAVING SUM({integer}) > {count}|ORDER BY n DESC, g LIMIT 3")),
+        Kind.GROUPS);
+  }
+
+  /** Returns a query with one cause of failure, which every plan meets if there is one. */
+  private GeneratedStatement generateRiskyQuery(Source source, ExpressionGenerator expressions) {
+    String extreme = expressions.choose(Domain.WIDE_INTEGER.getBoundaryLiterals());
+    String item =
+        expressions.expand(
+            """
+            {unsigned} + @|{unsigned} - {integer}|{integer} * @|{unsigned} * {unsigned}|@ DIV {count}
+            {wide_integer} % {integer}|{integer} / {integer}|{decimal} % {decimal}|{double} / {integer}|{double} * 1e308
+            CAST(@ AS SIGNED)|CAST({decimal} AS DECIMAL(3,1))|CAST({string} AS SIGNED)|CONCAT({string}) + 1|CONCAT({string}) = {integer}
+            CAST({any} AS CHAR)|CAST({string} AS CHAR(2))|COALESCE({integer}, {string})|IF({condition}, {integer}, {decimal})|IFNULL({double}, {decimal})
+            COALESCE({date}, {string})|COALESCE(NULL, {any})|CONCAT({string}, NULL)|{integer} + NULL|{date} + 0
+            {string} COLLATE {collation} = {string}|UNIX_TIMESTAMP(GREATEST(DATE '1980-01-01', LEAST({date}, DATE '2030-01-01')))|'2024-01-31' + INTERVAL {count} {unit}
+            FLOOR({decimal}) + 0.0|CEILING({decimal}) + 0.0|ROUND({double})|FLOOR({double})|CEIL({double})|CONCAT({double})|missing_column|LENGTH()|SUM(SUM(1))|(1, 2)
+            SOUNDEX({string})|(SELECT 1)|{string} REGEXP 'a'
+            """);
+    return new GeneratedStatement(
+        "SELECT " + item.replace("@", extreme) + " FROM " + source.sql(), Kind.UNORDERED_ROWS);
+  }
+
+  private Source generateJoin() {
+    Table left = tables.getFirst();
+    Table right = tables.getLast();
+    List<Column> columns = qualifyColumns(left.columns(), right.columns());
+    ExpressionGenerator expressions = new ExpressionGenerator(random, columns);
+    return new Source(
+        "%s a %s %s b ON a.k0 = b.k0%s"
+            .formatted(
+                left.name(),
+                expressions.expand("JOIN|LEFT JOIN"),
+                right.name(),
+                random.nextInt(3) == 0 ? " AND " + expressions.generateSeekCondition() : ""),
+        columns,
+        qualifyColumns(left.getPrimaryKey(), right.getPrimaryKey()));
+  }
+
+  private static List<Column> qualifyColumns(List<Column> left, List<Column> right) {
+    return Stream.concat(
+            left.stream().map(column -> column.qualify("a")),
+            right.stream().map(column -> column.qualify("b")))
+        .toList();
+  }
+
+  /** An expression is wrapped, so that an integer literal is not read as an ordinal. */
+  private String generateSortKey(Source source, ExpressionGenerator expressions) {
+    return random.nextInt(3) == 0
+        ? expressions.expand("COALESCE({any})")
+        : expressions.choose(source.columns()).name();
+  }
+
+  private String generateList(Supplier<String> element) {
+    return Stream.generate(element).limit(1 + random.nextInt(3)).collect(Collectors.joining(", "));
+  }
+
+  /** A FROM clause, with its columns and those that identify its rows. */
+  private record Source(String sql, List<Column> columns, List<Column> uniqueKey) {}
+}
