@@ -34,6 +34,16 @@ router wait after any DDL.
 - Nothing resumes a build after its router dies: that would need an owner and a lease. The index stays write-only, which is
   safe, and the same statement replaces it.
 
+Measured: an index on a CHAR(120) column of 500,000 rows took 17.3, 15.5 and 16.7 s on a local cluster of 4 shards with 40 ms
+links, at a load average of up to 60 on 32 cores. That is about 130 ms per round of 1,024 rows on a shard; round trips alone
+need 80 ms to a remote primary. More rounds in flight would be faster, and would take more from the writers. Other DDL took
+130 to 230 ms.
+
+## Tables without a primary key
+
+They were refused at first. Hibernate's default `@GeneratedValue` and its element collections create such tables, so they now
+get a hidden AUTO_INCREMENT key, as in InnoDB.
+
 ## AUTO_INCREMENT
 
 One counter write per insert would add a cross-site commit to each. Routers reserve ranges instead. A fixed range of 1,000

@@ -166,6 +166,9 @@ final class ColumnBuilder {
   }
 
   ColumnDefinition build() {
+    if (name.equalsIgnoreCase(RowIdColumn.DEFINITION.name())) {
+      throw SqlError.INVALID_COLUMN_NAME.toException("The column name '" + name + "' is reserved");
+    }
     return new ColumnDefinition(
         Names.checkName(name, SqlError.INVALID_COLUMN_NAME, "column"),
         type,

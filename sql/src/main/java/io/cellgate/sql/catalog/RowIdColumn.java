@@ -2,8 +2,10 @@ package io.cellgate.sql.catalog;
 
 import io.cellgate.sql.schema.ColumnDefinition;
 import io.cellgate.sql.schema.DefaultKind;
+import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.SqlType;
+import java.util.List;
 
 /**
  * The generated primary key of a table that declares none, such as Hibernate's sequence tables. It
@@ -20,5 +22,10 @@ public final class RowIdColumn {
   /** Returns the index of the first column that the user declared: 1 after a row id, else 0. */
   public static int getFirstVisibleColumn(TableDefinition table) {
     return !table.columns().isEmpty() && table.columns().getFirst().equals(DEFINITION) ? 1 : 0;
+  }
+
+  /** Returns the indexes that the user declared. */
+  public static List<IndexDefinition> getVisibleIndexes(TableDefinition table) {
+    return table.indexes().subList(getFirstVisibleColumn(table), table.indexes().size());
   }
 }

@@ -78,9 +78,7 @@ final class TableBuilder {
         create.keys().stream()
             .filter(key -> key.kind() == KeyKind.PRIMARY)
             .findFirst()
-            .orElseThrow(() ->
-                SqlError.PRIMARY_KEY_REQUIRED.toException(
-                    "Table '" + builder.name + "' needs a PRIMARY KEY"));
+            .orElseGet(() -> builder.addRowId(create));
     for (ColumnSpec column : create.columns()) {
       boolean inPrimaryKey =
           primaryKey.columns().stream().anyMatch(column.name()::equalsIgnoreCase);
@@ -147,7 +145,9 @@ final class TableBuilder {
   /** Adds a write-only index. It replaces an unfinished one of the same name. */
   void addKey(KeySpec key, boolean ifNotExists) {
     if (key.kind() == KeyKind.PRIMARY) {
-      throw SqlError.MULTIPLE_PRIMARY_KEYS.toException("Multiple primary key defined");
+      throw RowIdColumn.getFirstVisibleColumn(createDefinition()) > 0
+          ? SqlError.unsupported("adding a primary key to a table")
+          : SqlError.MULTIPLE_PRIMARY_KEYS.toException("Multiple primary key defined");
     }
     List<Integer> keyColumns = resolveKeyColumns(key);
     String indexName = key.name() == null ? generateIndexName(keyColumns) : key.name();
@@ -207,6 +207,20 @@ final class TableBuilder {
         : new CatalogTable(definition, version, nextIndexId, autoIncrementStart);
   }
 
+  /** Rows are then spread by the row id, which no unique key or shard key could follow. */
+  private KeySpec addRowId(DdlStatement.CreateTable create) {
+    if (create.shardColumn() != null
+        || create.keys().stream().anyMatch(key -> key.kind() == KeyKind.UNIQUE)
+        || create.columns().stream().anyMatch(ColumnSpec::autoIncrement)) {
+      throw SqlError.PRIMARY_KEY_REQUIRED.toException(
+          "Table '"
+              + name
+              + "' needs a PRIMARY KEY, because it has a unique key, a shard key or AUTO_INCREMENT");
+    }
+    columns.add(RowIdColumn.DEFINITION);
+    return new KeySpec(KeyKind.PRIMARY, null, List.of(RowIdColumn.DEFINITION.name()));
+  }
+
   private TableDefinition createDefinition() {
     return new TableDefinition(
         id, database, name, columns, indexes, shardKeyColumn, collation, comment);
@@ -237,7 +251,10 @@ final class TableBuilder {
     List<Integer> keyColumns = new ArrayList<>();
     for (String columnName : key.columns()) {
       int column = findColumn(columnName);
-      if (column < 0) {
+      if (column
+          < (key.kind() == KeyKind.PRIMARY
+              ? 0
+              : RowIdColumn.getFirstVisibleColumn(createDefinition()))) {
         throw SqlError.UNKNOWN_KEY_COLUMN.toException(
             "Key column '" + columnName + "' doesn't exist in table");
       }
@@ -262,7 +279,7 @@ final class TableBuilder {
 
   private int getColumnIndex(String columnName) {
     int column = findColumn(columnName);
-    if (column < 0) {
+    if (column < RowIdColumn.getFirstVisibleColumn(createDefinition())) {
       throw SqlError.UNKNOWN_COLUMN.toException(
           "Unknown column '" + columnName + "' in '" + name + "'");
     }

@@ -1,6 +1,7 @@
 package io.cellgate.sql.metadata;
 
 import io.cellgate.sql.catalog.Database;
+import io.cellgate.sql.catalog.RowIdColumn;
 import io.cellgate.sql.schema.ColumnDefinition;
 import io.cellgate.sql.schema.DefaultKind;
 import io.cellgate.sql.schema.IndexDefinition;
@@ -31,8 +32,10 @@ final class CreateStatements {
   static String formatTable(TableDefinition table, long autoIncrementStart) {
     String elements =
         Stream.concat(
-                table.columns().stream().map(column -> formatColumn(column, table.collation())),
-                table.indexes().stream()
+                table.columns().stream()
+                    .skip(RowIdColumn.getFirstVisibleColumn(table))
+                    .map(column -> formatColumn(column, table.collation())),
+                RowIdColumn.getVisibleIndexes(table).stream()
                     .filter(IndexDefinition::readable)
                     .map(index -> formatIndex(table, index)))
             .collect(Collectors.joining(",\n  "));

@@ -1,5 +1,6 @@
 package io.cellgate.sql.metadata;
 
+import io.cellgate.sql.catalog.RowIdColumn;
 import io.cellgate.sql.schema.ColumnDefinition;
 import io.cellgate.sql.schema.DefaultKind;
 import io.cellgate.sql.schema.IndexDefinition;
@@ -66,7 +67,8 @@ final class SchemaTables {
             EXTRA PRIVILEGES COLUMN_COMMENT GENERATION_EXPRESSION #SRS_ID
             """);
     for (TableDefinition table : tables) {
-      for (int ordinal = 0; ordinal < table.columns().size(); ordinal++) {
+      int firstColumn = RowIdColumn.getFirstVisibleColumn(table);
+      for (int ordinal = firstColumn; ordinal < table.columns().size(); ordinal++) {
         ColumnDefinition column = table.columns().get(ordinal);
         SqlType type = column.type();
         boolean hasLength = type.getFamily().isStringOrBytes() && type.kind() != TypeKind.JSON;
@@ -78,7 +80,7 @@ final class SchemaTables {
             table.database(),
             table.name(),
             column.name(),
-            ordinal + 1,
+            ordinal - firstColumn + 1,
             CreateStatements.formatDefault(column),
             column.nullable() ? "YES" : "NO",
             TypeNames.getName(type),
@@ -111,7 +113,7 @@ final class SchemaTables {
             INDEX_COMMENT IS_VISIBLE EXPRESSION
             """);
     for (TableDefinition table : tables) {
-      for (IndexDefinition index : table.indexes()) {
+      for (IndexDefinition index : RowIdColumn.getVisibleIndexes(table)) {
         for (int part = 0; part < index.columns().size(); part++) {
           ColumnDefinition column = table.columns().get(index.columns().get(part));
           result.addRow(
@@ -211,7 +213,9 @@ final class SchemaTables {
   }
 
   private static List<IndexDefinition> getUniqueKeys(TableDefinition table) {
-    return table.indexes().stream().filter(index -> index.unique() && index.readable()).toList();
+    return RowIdColumn.getVisibleIndexes(table).stream()
+        .filter(index -> index.unique() && index.readable())
+        .toList();
   }
 
   private static @Nullable Integer getPrecision(SqlType type) {
