@@ -77,7 +77,7 @@ public final class Accumulator {
 
   /** Returns an estimate of the heap that this holds, for query memory limits. */
   public long getRetainedBytes() {
-    return BASE_BYTES + distinctBytes + getVariableBytes(combined);
+    return BASE_BYTES + distinctBytes + Values.getVariableBytes(combined);
   }
 
   private void addValue(@Nullable Object value, long rowCount) {
@@ -91,7 +91,7 @@ public final class Accumulator {
     ByteWriter key = new ByteWriter();
     Keys.appendValue(key, aggregate.argument().type(), value);
     if (distinctValues.putIfAbsent(key.toByteArray(), value) == null) {
-      distinctBytes += BYTES_PER_DISTINCT_VALUE + key.getSize() + getVariableBytes(value);
+      distinctBytes += BYTES_PER_DISTINCT_VALUE + key.getSize() + Values.getVariableBytes(value);
     }
   }
 
@@ -127,11 +127,5 @@ public final class Accumulator {
 
   private int compare(Object left, Object right) {
     return Values.compareOperands(aggregate.argument().type(), left, right);
-  }
-
-  private static long getVariableBytes(@Nullable Object value) {
-    return value instanceof String text
-        ? 2L * text.length()
-        : value instanceof byte[] bytes ? bytes.length : 0;
   }
 }

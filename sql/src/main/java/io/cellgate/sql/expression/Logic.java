@@ -1,7 +1,10 @@
 package io.cellgate.sql.expression;
 
 import io.cellgate.sql.type.Row;
+import io.cellgate.sql.type.SqlType;
 import io.cellgate.sql.type.Values;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -69,6 +72,32 @@ final class Logic {
       }
     }
     return hasNull ? null : Values.fromBoolean(false);
+  }
+
+  static @Nullable Object evaluateSortedIn(Call call, Row row, @Nullable Object[] parameters) {
+    Object value = call.evaluateOperand(0, row, parameters);
+    if (value == null) {
+      return null;
+    }
+    SqlType type = call.getOperandType(0);
+    int index =
+        Collections.binarySearch(
+            call.operands().subList(1, call.operands().size()),
+            new Constant(value, type),
+            createCandidateOrder(type));
+    boolean isUnknown = index < 0 && call.evaluateOperand(1, row, parameters) == null;
+    return isUnknown ? null : Values.fromBoolean(index >= 0);
+  }
+
+  /** Returns the order of the constants of an IN whose first operand has {@code type}. */
+  static Comparator<BoundExpression> createCandidateOrder(SqlType type) {
+    return (left, right) -> {
+      Object leftValue = ((Constant) left).value();
+      Object rightValue = ((Constant) right).value();
+      return leftValue == null || rightValue == null
+          ? Boolean.compare(leftValue != null, rightValue != null)
+          : Values.compareOperands(type, leftValue, rightValue);
+    };
   }
 
   static @Nullable Object evaluateCase(Call call, Row row, @Nullable Object[] parameters) {

@@ -31,6 +31,8 @@ public enum Operator {
   NULL_SAFE_EQUAL(Logic::evaluateNullSafeEqual),
   /** Tests the first operand against the others. */
   IN(Logic::evaluateIn),
+  /** IN over ascending constants, with NULLs first. Only {@link ConstantFolding} creates it. */
+  IN_SORTED(Logic::evaluateSortedIn),
   /** Pairs of a condition and its result, then the result if no condition is true. */
   CASE(Logic::evaluateCase),
   COALESCE(Logic::evaluateCoalesce),

@@ -9,11 +9,13 @@ import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.shard.ShardView;
 import io.cellgate.sql.expression.BoundExpression;
+import io.cellgate.sql.expression.ConstantFolding;
 import io.cellgate.sql.type.Values;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.IdentityHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class JoinScanner {
   private record Lookup(byte[] key, byte @Nullable [] value) {}
+
+  /** Folding costs several evaluations, so short scans skip it. */
+  private static final int EVALUATIONS_BEFORE_FOLDING = 16;
 
   private final List<TableScan> scans;
   private final boolean locking;
@@ -42,6 +47,9 @@ final class JoinScanner {
 
   /** The positions that the levels have yet to reach, outermost first. */
   private final Deque<ScanPosition> resumePositions = new ArrayDeque<>();
+
+  private int evaluationCount;
+  private @Nullable IdentityHashMap<BoundExpression, BoundExpression> foldedConditions;
 
   JoinScanner(
       List<TableScan> scans,
@@ -215,11 +223,23 @@ final class JoinScanner {
 
   private boolean satisfiesAll(List<BoundExpression> conditions) {
     for (int index = 0; index < conditions.size(); index++) {
-      if (!Values.isTrue(conditions.get(index).evaluate(row, arguments.parameters()))) {
+      if (!Values.isTrue(
+          getEvaluationForm(conditions.get(index)).evaluate(row, arguments.parameters()))) {
         return false;
       }
     }
     return true;
+  }
+
+  private BoundExpression getEvaluationForm(BoundExpression condition) {
+    if (++evaluationCount <= EVALUATIONS_BEFORE_FOLDING) {
+      return condition;
+    }
+    if (foldedConditions == null) {
+      foldedConditions = new IdentityHashMap<>();
+    }
+    return foldedConditions.computeIfAbsent(
+        condition, _ -> ConstantFolding.fold(condition, arguments.parameters()));
   }
 
   /** Returns false, and charges nothing, if the budget is exhausted. */

@@ -48,6 +48,13 @@ public final class Values {
         : value != null && Numbers.toDouble(value) != 0;
   }
 
+  /** Returns an estimate of the heap that the contents of a string occupy; 0 for other values. */
+  public static long getVariableBytes(@Nullable Object value) {
+    return value instanceof String text
+        ? 2L * text.length()
+        : value instanceof byte[] bytes ? bytes.length : 0;
+  }
+
   public static Long fromBoolean(boolean value) {
     return value ? 1L : 0L;
   }

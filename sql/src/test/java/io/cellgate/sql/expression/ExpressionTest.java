@@ -17,6 +17,7 @@ import io.cellgate.sql.type.TextFormat;
 import io.cellgate.sql.type.TypeNames;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
@@ -54,6 +55,25 @@ class ExpressionTest {
     assertThat(bindFirstOperand(SqlType.STRING, "c = 'a' COLLATE utf8mb4_bin"))
         .isInstanceOf(Call.class);
     assertThat(bindFirstOperand(resolveType("ENUM('b','a')"), "c < 'b'")).isInstanceOf(Call.class);
+  }
+
+  @Test
+  void foldingKeepsResultsAndDefersErrors() {
+    for (String condition :
+        List.of(
+            "c IN (5, 1.0, '3', 9, -2)",
+            "c IN (5, NULL, 1)",
+            "IF(c > 99, 1e308 * 10, c + (1 + 2))")) {
+      BoundExpression expression =
+          new Binder(new TestScope(SqlType.BIGINT)).bind(Parser.parseExpression(condition));
+      BoundExpression folded = ConstantFolding.fold(expression, new Object[0]);
+      assertThat(folded).isNotEqualTo(expression);
+      for (Long value : Arrays.asList(null, -3L, -2L, 1L, 2L, 3L, 5L, 9L, 10L)) {
+        assertThat(folded.evaluate(_ -> value, new Object[0]))
+            .as("%s for %s", condition, value)
+            .isEqualTo(expression.evaluate(_ -> value, new Object[0]));
+      }
+    }
   }
 
   @Test

@@ -1,0 +1,63 @@
+package io.cellgate.sql.expression;
+
+import io.cellgate.core.error.DatabaseException;
+import io.cellgate.sql.type.Row;
+import io.cellgate.sql.type.Values;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rewrites an expression for one execution's parameters, so that a scan does not repeat per row
+ * what is the same for all rows, such as parsing a date or searching a long IN list linearly.
+ */
+public final class ConstantFolding {
+  private static final int MAX_FOLDED_BYTES = 1024;
+
+  private ConstantFolding() {}
+
+  /** Returns an expression with the same value or error as {@code expression} for every row. */
+  public static BoundExpression fold(BoundExpression expression, @Nullable Object[] parameters) {
+    if (expression instanceof ParameterSlot parameter) {
+      return new Constant(parameters[parameter.slot()], parameter.type());
+    }
+    if (!(expression instanceof Call call)) {
+      return expression;
+    }
+    List<BoundExpression> operands =
+        call.operands().stream().map(operand -> fold(operand, parameters)).toList();
+    Call folded = new Call(call.operator(), call.type(), operands);
+    if (areConstants(operands)) {
+      return evaluateConstant(folded, parameters);
+    }
+    return call.operator() == Operator.IN && areConstants(operands.subList(1, operands.size()))
+        ? sortCandidates(folded)
+        : folded;
+  }
+
+  private static boolean areConstants(List<BoundExpression> operands) {
+    return operands.stream().allMatch(Constant.class::isInstance);
+  }
+
+  private static BoundExpression evaluateConstant(Call call, @Nullable Object[] parameters) {
+    try {
+      Object value = call.evaluate(Row.EMPTY, parameters);
+      return isSmall(value) ? new Constant(value, call.type()) : call;
+    } catch (DatabaseException _) {
+      // The error counts only if a row reaches this branch.
+      return call;
+    }
+  }
+
+  /** A short statement can compute many long strings, which must not all be retained at once. */
+  private static boolean isSmall(@Nullable Object value) {
+    return Values.getVariableBytes(value) <= MAX_FOLDED_BYTES;
+  }
+
+  private static Call sortCandidates(Call in) {
+
+    List<BoundExpression> operands = new ArrayList<>(in.operands());
+    operands.subList(1, operands.size()).sort(Logic.createCandidateOrder(in.getOperandType(0)));
+    return new Call(Operator.IN_SORTED, in.type(), operands);
+  }
+}
