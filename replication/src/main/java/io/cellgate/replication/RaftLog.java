@@ -131,7 +131,9 @@ public final class RaftLog implements ReplicatedLog {
     updateMirror();
     long deadline = consensus.poll();
     updateMirror();
-    writer.flush();
+    if (!consensus.isHoldingBatch()) {
+      writer.flush();
+    }
     if (deadline < timerDeadline) {
       timer.cancel();
       timerDeadline = deadline;

@@ -217,6 +217,11 @@ public final class Consensus {
         storedIndex, primary == null ? Long.MAX_VALUE : primary.getNeededIndex(host.nanoTime()));
   }
 
+  /** Returns whether the log's newest entries should not be written until a later poll. */
+  public boolean isHoldingBatch() {
+    return primary != null && primary.isHoldingBatch();
+  }
+
   public boolean hasLease() {
     return primary != null && primary.hasLease(host.nanoTime());
   }

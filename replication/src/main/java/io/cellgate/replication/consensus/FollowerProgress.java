@@ -35,6 +35,7 @@ final class FollowerProgress {
   private long nextIndex;
   private int epoch;
   private long nextHeartbeatTime = Long.MIN_VALUE;
+  private long lastSendTime = Long.MIN_VALUE;
   private long notifiedCommitIndex;
 
   /** The latest stamp, with the index of the first entry after it, which may not exist yet. */
@@ -120,8 +121,13 @@ final class FollowerProgress {
       inFlight.add(entries.getLast().index(), bytes);
       sendAppend(entries, conditionalCommitIndex, now);
     }
-    boolean commitAdvanced = getCommitToNotify(conditionalCommitIndex) > notifiedCommitIndex;
-    if (now >= nextHeartbeatTime || (commitAdvanced && copy.host.isWritable(index))) {
+    if (getCommitToNotify(conditionalCommitIndex) > notifiedCommitIndex
+        && copy.host.isWritable(index)) {
+      // On a busy shard, the next batch of entries carries the news within this interval.
+      nextHeartbeatTime =
+          Math.min(nextHeartbeatTime, lastSendTime + 2 * Primary.BATCH_INTERVAL_NANOS);
+    }
+    if (now >= nextHeartbeatTime) {
       sendAppend(List.of(), conditionalCommitIndex, now);
     }
   }
@@ -155,6 +161,7 @@ final class FollowerProgress {
     unsentProof = null;
     nextIndex += entries.size();
     notifiedCommitIndex = getCommitToNotify(conditionalCommitIndex);
+    lastSendTime = now;
     nextHeartbeatTime = now + HEARTBEAT_INTERVAL_NANOS;
   }
 

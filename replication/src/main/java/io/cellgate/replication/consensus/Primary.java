@@ -28,6 +28,12 @@ final class Primary {
   /** Empty entries stop when this many entries are uncommitted, which bounds a stalled log. */
   private static final int MAX_UNCOMMITTED_ENTRIES_WHILE_IDLE = 1000;
 
+  /**
+   * Entries leave for the disk and the followers at most this often. Each batch costs five fsyncs
+   * and a dozen thread wake-ups, whatever its size. See journal/replication-cpu.md.
+   */
+  static final long BATCH_INTERVAL_NANOS = MILLISECONDS.toNanos(4);
+
   private static final byte[] EMPTY_PAYLOAD = new byte[0];
 
   final long firstIndex;
@@ -45,6 +51,8 @@ final class Primary {
   private long nextProofTime = Long.MIN_VALUE;
   private long commitStallTime;
   private long requestedPosition;
+  private long releasedIndex;
+  private long nextBatchTime = Long.MIN_VALUE;
 
   /** Takes the role and appends the term's first entry. */
   Primary(LocalCopy copy, ReplicationOptions options, long now) {
@@ -126,6 +134,13 @@ final class Primary {
     if (now >= getEmptyEntryTime()) {
       append(EMPTY_PAYLOAD, now);
     }
+    if (isHoldingBatch()) {
+      if (now < nextBatchTime) {
+        return nextBatchTime;
+      }
+      releasedIndex = log.getLast().index();
+      nextBatchTime = now + BATCH_INTERVAL_NANOS;
+    }
     long deadline = Math.min(getEmptyEntryTime(), now + FollowerProgress.HEARTBEAT_INTERVAL_NANOS);
     for (FollowerProgress follower : followers) {
       long conditionalIndex = matchIndexes.getValueAssuming(follower.index, Long.MAX_VALUE);
@@ -152,6 +167,11 @@ final class Primary {
     }
     boolean requested = requestedPosition >= last.position();
     return lastAppendTime + (requested ? REQUESTED_ENTRY_INTERVAL_NANOS : idleIntervalNanos);
+  }
+
+  /** Returns whether the newest entries wait for more to join them before they are written. */
+  boolean isHoldingBatch() {
+    return releasedIndex < log.getLast().index();
   }
 
   boolean hasLease(long now) {
