@@ -152,7 +152,7 @@ public final class ShardNode {
         break;
       }
     }
-    if (entryCount > 0) {
+    if (state.applyClosure(log.getClosure()) || entryCount > 0) {
       reads.onProgress();
       reporter.reportProgress();
     }

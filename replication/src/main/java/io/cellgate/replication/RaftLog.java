@@ -164,11 +164,22 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
-  public void requestEntryAbove(long position) {
-    if (position >= log.getLast().position()) {
-      consensus.requestEntryAbove(position);
+  public void requestClosure(long position) {
+    if (position > log.getLast().position()) {
+      consensus.requestProgress(position, false);
       requestPoll();
     }
+  }
+
+  @Override
+  public void requestEntry() {
+    consensus.requestProgress(0, true);
+    requestPoll();
+  }
+
+  @Override
+  public Closure getClosure() {
+    return copy.getClosure();
   }
 
   @Override

@@ -15,10 +15,18 @@ public interface ReplicatedLog {
   LogEntry append(byte[] payload);
 
   /**
-   * Asks the primary, this copy or another, for an entry above {@code position} without waiting for
-   * its idle interval. It is a hint that never moves a clock; repeated calls are coalesced.
+   * Asks the primary, this copy or another, to close {@code position} without waiting for its idle
+   * interval. It is a hint that never moves a clock; repeated calls are coalesced.
    */
-  void requestEntryAbove(long position);
+  void requestClosure(long position);
+
+  /** Asks the primary for a new entry soon, and so for a new freshness proof. Also a hint. */
+  void requestEntry();
+
+  /**
+   * Returns the newest closure whose entry is committed. {@link Listener#onCommit} announces it.
+   */
+  Closure getClosure();
 
   /** Returns whether this copy is primary and no other copy can be elected yet. */
   boolean hasLease();
@@ -69,7 +77,10 @@ public interface ReplicatedLog {
 
   /** Receives the log's events on the event loop. */
   interface Listener {
-    /** {@link #getCommitted} advanced. The state machine pulls entries at its own pace. */
+    /**
+     * {@link #getCommitted} or {@link #getClosure} advanced. The state machine pulls entries at its
+     * own pace.
+     */
     void onCommit();
 
     /**

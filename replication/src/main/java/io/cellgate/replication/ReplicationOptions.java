@@ -3,7 +3,7 @@ package io.cellgate.replication;
 /**
  * The tunable timings and sizes of a log. None of them affects safety.
  *
- * @param idleIntervalNanos a primary appends an empty entry after this long without an entry
+ * @param idleIntervalNanos a primary closes its position after this long without an entry
  * @param failbackDelayNanos how long a more preferred copy stays caught up before it becomes
  *     primary again
  * @param segmentBytes the size at which a log segment ends
@@ -19,5 +19,5 @@ public record ReplicationOptions(
     long cachedBytes,
     long catchUpBytesPerSecond) {
   public static final ReplicationOptions DEFAULT =
-      new ReplicationOptions(50_000_000L, 20_000_000_000L, 4 << 20, 128 << 20, 4 << 20, 16 << 20);
+      new ReplicationOptions(100_000_000L, 20_000_000_000L, 4 << 20, 128 << 20, 4 << 20, 16 << 20);
 }

@@ -104,7 +104,7 @@ final class BatchRun {
   private boolean runAtSnapshot() {
     // The next primary starts above this bound, and this one appends above its clock.
     if (snapshot > context.log().getCommitted().position() + ReplicatedLog.LEASE_NANOS) {
-      context.log().requestEntryAbove(snapshot - ReplicatedLog.LEASE_NANOS);
+      context.log().requestEntry();
       pollForQuorum();
       return false;
     }

@@ -163,10 +163,12 @@ public final class ReadService {
       return;
     }
     long requiredPosition = findRequiredPosition(read);
-    if (position > state.getClosedPosition() || requiredPosition == FreshnessProofs.NO_PROOF) {
-      long awaitedPosition = Math.max(position, state.getClosedPosition() + 1);
-      context.log().requestEntryAbove(awaitedPosition - 1);
-      park(read, awaitedPosition);
+    if (position > state.getClosedPosition()) {
+      context.log().requestClosure(position);
+      park(read, position);
+    } else if (requiredPosition == FreshnessProofs.NO_PROOF) {
+      context.log().requestEntry();
+      park(read, state.getClosedPosition() + 1);
     } else if (position < requiredPosition) {
       long suggestion =
           Math.min(state.getResolvedPosition(), requiredPosition + RETRY_HEADROOM_NANOS);

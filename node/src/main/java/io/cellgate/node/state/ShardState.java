@@ -6,6 +6,7 @@ import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.shard.KeyValueReader;
+import io.cellgate.replication.Closure;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.storage.Engine;
@@ -38,6 +39,7 @@ public final class ShardState {
   private VersionStore versions;
   private OutcomeTable outcomes;
   private EntryId applied;
+  private long closurePosition;
 
   public ShardState(Engine engine) {
     this.engine = engine;
@@ -154,14 +156,24 @@ public final class ShardState {
     return applied;
   }
 
+  /** Raises the closed position if the entry of {@code closure} is applied; true if it rose. */
+  public boolean applyClosure(Closure closure) {
+    if (closure.index() > applied.index() || closure.position() <= getClosedPosition()) {
+      return false;
+    }
+    closurePosition = closure.position();
+    return true;
+  }
+
+  /** Returns a position at or below which every entry of the shard is applied. */
   public long getClosedPosition() {
-    return applied.position();
+    return Math.max(applied.position(), closurePosition);
   }
 
   /** Returns the highest cut in which nothing is in doubt on this shard. */
   public long getResolvedPosition() {
     return prepared.isEmpty()
-        ? applied.position()
+        ? getClosedPosition()
         : prepared.firstEntry().getValue().intent().getPosition() - 1;
   }
 

@@ -7,8 +7,8 @@ import io.cellgate.replication.ReplicatedLog;
 import io.cellgate.replication.ReplicationOptions;
 import io.cellgate.replication.consensus.RaftMessage.Acknowledgement;
 import io.cellgate.replication.consensus.RaftMessage.Append;
-import io.cellgate.replication.consensus.RaftMessage.EntryRequest;
 import io.cellgate.replication.consensus.RaftMessage.NewerTerm;
+import io.cellgate.replication.consensus.RaftMessage.ProgressRequest;
 import io.cellgate.replication.consensus.RaftMessage.Rejection;
 import io.cellgate.replication.consensus.RaftMessage.TakeOver;
 import io.cellgate.replication.consensus.RaftMessage.VoteKind;
@@ -79,9 +79,9 @@ public final class Consensus {
           election.startVote(log.getTerm() + 1, VoteKind.TRANSFER, now);
         }
       }
-      case EntryRequest request -> {
+      case ProgressRequest request -> {
         if (primary != null) {
-          primary.requestEntryAbove(request.position());
+          primary.requestProgress(request.position(), request.needsEntry());
         }
       }
     }
@@ -197,11 +197,11 @@ public final class Consensus {
     return primary.append(payload, host.nanoTime());
   }
 
-  public void requestEntryAbove(long position) {
+  public void requestProgress(long position, boolean needsEntry) {
     if (primary != null) {
-      primary.requestEntryAbove(position);
+      primary.requestProgress(position, needsEntry);
     } else if (follower != null) {
-      follower.requestEntryAbove(position);
+      follower.requestProgress(position, needsEntry);
     }
   }
 

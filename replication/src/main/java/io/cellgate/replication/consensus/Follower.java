@@ -2,12 +2,13 @@ package io.cellgate.replication.consensus;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.cellgate.replication.Closure;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.LogCorruptedException;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.replication.consensus.RaftMessage.Acknowledgement;
 import io.cellgate.replication.consensus.RaftMessage.Append;
-import io.cellgate.replication.consensus.RaftMessage.EntryRequest;
+import io.cellgate.replication.consensus.RaftMessage.ProgressRequest;
 import io.cellgate.replication.consensus.RaftMessage.Proof;
 import io.cellgate.replication.consensus.RaftMessage.Rejection;
 import io.cellgate.replication.consensus.RaftMessage.Stamp;
@@ -35,6 +36,8 @@ final class Follower {
   private boolean acknowledgementDue;
   private long requestedPosition;
   private long forwardedPosition;
+  private boolean entryRequested;
+  private Closure closure = Closure.NONE;
 
   Follower(LocalCopy copy, int primaryIndex) {
     this.copy = copy;
@@ -47,6 +50,7 @@ final class Follower {
     acknowledgementDue |= now >= nextAcknowledgementTime;
     commitIndex = Math.max(commitIndex, append.commitIndex());
     conditionalCommitIndex = Math.max(conditionalCommitIndex, append.conditionalCommitIndex());
+    closure = append.closure();
     Proof proof = append.proof();
     if (proof != null && proof.stamp().incarnation() == copy.incarnation) {
       copy.addProof(proof.stamp().time(), proof.index());
@@ -90,7 +94,10 @@ final class Follower {
     return contained;
   }
 
-  void requestEntryAbove(long position) {
+  void requestProgress(long position, boolean needsEntry) {
+    // A proof is as old as the stamp that it answers, so a new stamp goes first.
+    acknowledgementDue |= needsEntry;
+    entryRequested |= needsEntry;
     requestedPosition = Math.max(requestedPosition, Primary.limitRequest(position, copy.clock));
   }
 
@@ -100,13 +107,17 @@ final class Follower {
     // With an older term on disk, a restart could follow a primary that lacks what was applied.
     if (log.isTermDurable()) {
       copy.commitThrough(Math.max(Math.min(commitIndex, matchIndex), inferCommit(syncedIndex)));
+      copy.offerClosure(closure);
     }
     if (acknowledgementDue || syncedIndex > acknowledgedIndex || standing != copy.getStanding()) {
       acknowledge(syncedIndex, now);
     }
-    if (requestedPosition > forwardedPosition && requestedPosition >= log.getLast().position()) {
+    if (entryRequested
+        || requestedPosition > Math.max(forwardedPosition, log.getLast().position())) {
       forwardedPosition = requestedPosition;
-      copy.host.send(primaryIndex, new EntryRequest(log.getTerm(), requestedPosition));
+      copy.host.send(
+          primaryIndex, new ProgressRequest(log.getTerm(), requestedPosition, entryRequested));
+      entryRequested = false;
     }
   }
 

@@ -3,6 +3,7 @@ package io.cellgate.replication.consensus;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.cellgate.replication.Closure;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.replication.ReplicationOptions;
 import io.cellgate.replication.consensus.ConsensusHost.SnapshotTransfer;
@@ -21,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class FollowerProgress {
   static final long MAX_IN_FLIGHT_BYTES = 4 << 20;
-  static final long HEARTBEAT_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+  static final long HEARTBEAT_INTERVAL_NANOS = MILLISECONDS.toNanos(125);
+  private static final long BUSY_INTERVAL_NANOS = 2 * Primary.BATCH_INTERVAL_NANOS;
   private static final long RESPONSE_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
   private static final long SNAPSHOT_RETRY_DELAY_NANOS = SECONDS.toNanos(1);
 
@@ -35,8 +37,13 @@ final class FollowerProgress {
   private long nextIndex;
   private int epoch;
   private long nextHeartbeatTime = Long.MIN_VALUE;
-  private long lastSendTime = Long.MIN_VALUE;
+  private long lastBatchTime = Long.MIN_VALUE;
+
+  /** On a busy shard, a commit notification waits until then for a batch to carry it. */
+  private long nextBatchExpectedTime = Long.MIN_VALUE;
+
   private long notifiedCommitIndex;
+  private Closure closure = Closure.NONE;
 
   /** The latest stamp, with the index of the first entry after it, which may not exist yet. */
   private @Nullable Proof latestProof;
@@ -90,6 +97,14 @@ final class FollowerProgress {
     return nextIndex <= log.getBase().index();
   }
 
+  /** Makes the next {@link #sendDue} send {@code newClosure}, unless the link is congested. */
+  void announceClosure(Closure newClosure, long now) {
+    closure = newClosure;
+    if (copy.host.isWritable(index)) {
+      nextHeartbeatTime = now;
+    }
+  }
+
   /** Exempts new entries from the catch-up rate, so that catch-up ends at any write rate. */
   void creditNewEntry(LogEntry entry) {
     if (!log.isInMemory(nextIndex)) {
@@ -123,9 +138,7 @@ final class FollowerProgress {
     }
     if (getCommitToNotify(conditionalCommitIndex) > notifiedCommitIndex
         && copy.host.isWritable(index)) {
-      // On a busy shard, the next batch of entries carries the news within this interval.
-      nextHeartbeatTime =
-          Math.min(nextHeartbeatTime, lastSendTime + 2 * Primary.BATCH_INTERVAL_NANOS);
+      nextHeartbeatTime = Math.min(nextHeartbeatTime, Math.max(now, nextBatchExpectedTime));
     }
     if (now >= nextHeartbeatTime) {
       sendAppend(List.of(), conditionalCommitIndex, now);
@@ -156,12 +169,17 @@ final class FollowerProgress {
             previousIndex,
             copy.getCommitted().index(),
             conditionalCommitIndex,
+            closure,
             unsentProof,
             entries));
     unsentProof = null;
     nextIndex += entries.size();
     notifiedCommitIndex = getCommitToNotify(conditionalCommitIndex);
-    lastSendTime = now;
+    if (!entries.isEmpty()) {
+      nextBatchExpectedTime =
+          now - BUSY_INTERVAL_NANOS < lastBatchTime ? now + BUSY_INTERVAL_NANOS : now;
+      lastBatchTime = now;
+    }
     nextHeartbeatTime = now + HEARTBEAT_INTERVAL_NANOS;
   }
 

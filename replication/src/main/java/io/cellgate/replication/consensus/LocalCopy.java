@@ -3,6 +3,7 @@ package io.cellgate.replication.consensus;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.position.PositionClock;
+import io.cellgate.replication.Closure;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.replication.ReplicatedLog;
@@ -36,6 +37,7 @@ public final class LocalCopy {
 
   private Standing standing;
   private EntryId committed = EntryId.NONE;
+  private Closure closure = Closure.NONE;
   private long announcedIndex;
   private long appliedPosition;
   private boolean draining;
@@ -97,6 +99,18 @@ public final class LocalCopy {
 
   public EntryId getCommitted() {
     return committed;
+  }
+
+  public Closure getClosure() {
+    return closure;
+  }
+
+  /** Adopts the current primary's {@code offered} closure, if its entry is committed. */
+  void offerClosure(Closure offered) {
+    if (offered.index() <= committed.index() && offered.position() > closure.position()) {
+      closure = offered;
+      listener.onCommit();
+    }
   }
 
   /** Returns a committed entry to the state machine, which thereby shows how far it has applied. */

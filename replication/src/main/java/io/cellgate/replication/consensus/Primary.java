@@ -3,6 +3,7 @@ package io.cellgate.replication.consensus;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cellgate.core.position.PositionClock;
+import io.cellgate.replication.Closure;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.replication.ReplicatedLog;
@@ -21,7 +22,11 @@ final class Primary {
 
   private static final long QUORUM_TIMEOUT_NANOS = MILLISECONDS.toNanos(1200);
   private static final long COMMIT_STALL_NANOS = MILLISECONDS.toNanos(500);
-  private static final long REQUESTED_ENTRY_INTERVAL_NANOS = MILLISECONDS.toNanos(5);
+  private static final long REQUESTED_PROGRESS_INTERVAL_NANOS = MILLISECONDS.toNanos(5);
+
+  /** Closures and snapshots reach one lease above the last commit, so entries must keep coming. */
+  private static final long EMPTY_ENTRY_INTERVAL_NANOS = ReplicatedLog.LEASE_NANOS * 5 / 8;
+
   private static final long MAX_REQUEST_LEAD_NANOS = MILLISECONDS.toNanos(100);
   private static final long PROOF_INTERVAL_NANOS = MILLISECONDS.toNanos(1);
 
@@ -51,6 +56,12 @@ final class Primary {
   private long nextProofTime = Long.MIN_VALUE;
   private long commitStallTime;
   private long requestedPosition;
+  private boolean entryRequested;
+  private Closure closure = Closure.NONE;
+
+  /** When the last entry or closure was made. */
+  private long lastProgressTime;
+
   private long releasedIndex;
   private long nextBatchTime = Long.MIN_VALUE;
 
@@ -78,9 +89,14 @@ final class Primary {
     long position = Math.max(copy.clock.getPosition(), last.position()) + 1;
     copy.clock.observe(position);
     LogEntry entry = new LogEntry(log.getTerm(), last.index() + 1, position, payload);
+    if (copy.getCommitted().index() == last.index()) {
+      commitStallTime = now + COMMIT_STALL_NANOS;
+    }
     log.append(entry);
     uncommitted.add(entry.index(), payload.length);
     lastAppendTime = now;
+    lastProgressTime = now;
+    entryRequested = false;
     if (now >= nextProofTime) {
       copy.addProof(now, entry.index());
       nextProofTime = now + PROOF_INTERVAL_NANOS;
@@ -98,7 +114,8 @@ final class Primary {
     return Math.min(position, clock.getPosition() + MAX_REQUEST_LEAD_NANOS);
   }
 
-  void requestEntryAbove(long position) {
+  void requestProgress(long position, boolean needsEntry) {
+    entryRequested |= needsEntry;
     requestedPosition = Math.max(requestedPosition, limitRequest(position, copy.clock));
   }
 
@@ -133,7 +150,10 @@ final class Primary {
 
     if (now >= getEmptyEntryTime()) {
       append(EMPTY_PAYLOAD, now);
+    } else if (now >= getClosureTime()) {
+      closePosition(now);
     }
+    copy.offerClosure(closure);
     if (isHoldingBatch()) {
       if (now < nextBatchTime) {
         return nextBatchTime;
@@ -141,7 +161,7 @@ final class Primary {
       releasedIndex = log.getLast().index();
       nextBatchTime = now + BATCH_INTERVAL_NANOS;
     }
-    long deadline = Math.min(getEmptyEntryTime(), now + FollowerProgress.HEARTBEAT_INTERVAL_NANOS);
+    long deadline = Math.min(getEmptyEntryTime(), getClosureTime());
     for (FollowerProgress follower : followers) {
       long conditionalIndex = matchIndexes.getValueAssuming(follower.index, Long.MAX_VALUE);
       // When commits wait for a follower to catch up, limiting its rate only prolongs the outage.
@@ -165,8 +185,29 @@ final class Primary {
     if (uncommittedCount >= MAX_UNCOMMITTED_ENTRIES_WHILE_IDLE) {
       return Long.MAX_VALUE;
     }
-    boolean requested = requestedPosition >= last.position();
-    return lastAppendTime + (requested ? REQUESTED_ENTRY_INTERVAL_NANOS : idleIntervalNanos);
+    return lastAppendTime
+        + (entryRequested ? REQUESTED_PROGRESS_INTERVAL_NANOS : EMPTY_ENTRY_INTERVAL_NANOS);
+  }
+
+  private long getClosureTime() {
+    boolean requested =
+        requestedPosition > Math.max(closure.position(), log.getLast().position())
+            && closure.position() < getClosureLimit();
+    return lastProgressTime + (requested ? REQUESTED_PROGRESS_INTERVAL_NANOS : idleIntervalNanos);
+  }
+
+  /** This primary appends above its clock, and the next one starts above this limit. */
+  private long getClosureLimit() {
+    return log.getLast().position() + ReplicatedLog.LEASE_NANOS;
+  }
+
+  private void closePosition(long now) {
+    closure =
+        new Closure(log.getLast().index(), Math.min(copy.clock.getPosition(), getClosureLimit()));
+    lastProgressTime = now;
+    // After a clock jump, only an entry lets the shard catch up with the others.
+    entryRequested |= closure.position() == getClosureLimit();
+    followers.forEach(follower -> follower.announceClosure(closure, now));
   }
 
   /** Returns whether the newest entries wait for more to join them before they are written. */

@@ -2,6 +2,7 @@ package io.cellgate.replication.consensus;
 
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.replication.Closure;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.transport.Message;
@@ -19,7 +20,7 @@ public sealed interface RaftMessage extends Message {
     VOTE_REQUEST,
     VOTE_RESPONSE,
     TAKE_OVER,
-    ENTRY_REQUEST
+    PROGRESS_REQUEST
   }
 
   static RaftMessage readFrom(ByteReader reader) {
@@ -39,7 +40,7 @@ public sealed interface RaftMessage extends Message {
               EntryId.readFrom(reader));
       case VOTE_RESPONSE -> VoteResponse.readFrom(term, reader);
       case TAKE_OVER -> new TakeOver(term, EntryId.readFrom(reader));
-      case ENTRY_REQUEST -> new EntryRequest(term, reader.readLong());
+      case PROGRESS_REQUEST -> new ProgressRequest(term, reader.readLong(), reader.readBoolean());
     };
   }
 
@@ -76,6 +77,7 @@ public sealed interface RaftMessage extends Message {
       long previousIndex,
       long commitIndex,
       long conditionalCommitIndex,
+      Closure closure,
       @Nullable Proof proof,
       List<LogEntry> entries)
       implements RaftMessage {
@@ -84,6 +86,7 @@ public sealed interface RaftMessage extends Message {
       writeHeader(writer, Type.APPEND, term).writeVarInt(epoch).writeLong(sendTime);
       writer.writeVarLong(previousTerm).writeVarLong(previousIndex);
       writer.writeVarLong(commitIndex).writeVarLong(conditionalCommitIndex);
+      writer.writeVarLong(closure.index()).writeLong(closure.position());
       writer.writeBoolean(proof != null);
       if (proof != null) {
         proof.stamp().writeTo(writer);
@@ -101,6 +104,7 @@ public sealed interface RaftMessage extends Message {
           reader.readVarLong(),
           reader.readVarLong(),
           reader.readVarLong(),
+          new Closure(reader.readVarLong(), reader.readLong()),
           reader.readBoolean() ? new Proof(Stamp.readFrom(reader), reader.readVarLong()) : null,
           reader.readList(LogEntry::readFrom));
     }
@@ -198,11 +202,11 @@ public sealed interface RaftMessage extends Message {
     }
   }
 
-  /** Asks the primary for an entry above {@code position}. */
-  record EntryRequest(long term, long position) implements RaftMessage {
+  /** Asks the primary to close {@code position}, and if {@code needsEntry}, for a new entry. */
+  record ProgressRequest(long term, long position, boolean needsEntry) implements RaftMessage {
     @Override
     public void writeTo(ByteWriter writer) {
-      writeHeader(writer, Type.ENTRY_REQUEST, term).writeLong(position);
+      writeHeader(writer, Type.PROGRESS_REQUEST, term).writeLong(position).writeBoolean(needsEntry);
     }
   }
 }

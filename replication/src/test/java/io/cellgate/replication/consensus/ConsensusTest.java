@@ -2,6 +2,7 @@ package io.cellgate.replication.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.replication.Closure;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.replication.ReplicatedLog;
 import io.cellgate.replication.consensus.RaftMessage.Acknowledgement;
@@ -36,7 +37,9 @@ final class ConsensusTest {
         IntStream.rangeClosed(1, entryTerms.length)
             .mapToObj(index -> new LogEntry(entryTerms[index - 1], index, index, new byte[0]))
             .toList();
-    node.receive(1, new Append(term, 0, 0, 0, 0, commitIndex, conditionalIndex, proof, entries));
+    node.receive(
+        1,
+        new Append(term, 0, 0, 0, 0, commitIndex, conditionalIndex, Closure.NONE, proof, entries));
   }
 
   private Proof createProof(long index) {

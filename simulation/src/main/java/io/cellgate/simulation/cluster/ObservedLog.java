@@ -1,5 +1,6 @@
 package io.cellgate.simulation.cluster;
 
+import io.cellgate.replication.Closure;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.replication.ReplicatedLog;
@@ -50,8 +51,20 @@ final class ObservedLog implements ReplicatedLog {
   }
 
   @Override
-  public void requestEntryAbove(long position) {
-    log.requestEntryAbove(position);
+  public void requestClosure(long position) {
+    log.requestClosure(position);
+  }
+
+  @Override
+  public void requestEntry() {
+    log.requestEntry();
+  }
+
+  @Override
+  public Closure getClosure() {
+    Closure closure = log.getClosure();
+    check.recordClosure(nodeId, closure);
+    return closure;
   }
 
   @Override

@@ -61,6 +61,7 @@ final class FailoverTest {
     SimulatedShard shard = SimulatedShard.create();
     shard.getCopy(1).powerOff();
     shard.network.partition((from, to) -> from.getSite().equals("a") && to.getSite().equals("b"));
+    shard.write(shard.getCopy(0), 1);
     shard.runFor(60);
     shard.getCopy(0).powerOff();
     assertThat(shard.waitUntil("a new primary", () -> shard.getPrimaryIndex() == 4))

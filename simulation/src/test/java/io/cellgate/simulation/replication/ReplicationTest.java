@@ -49,18 +49,25 @@ final class ReplicationTest {
     shard.runFor(6000);
     assertThat(isolated.stateMachine.getProofAgeNanos()).isGreaterThan(SECONDS.toNanos(5));
     assertThat(shard.getCopies(0, 1, 2, 3))
-        .allMatch(copy -> copy.stateMachine.getProofAgeNanos() < MILLISECONDS.toNanos(200));
+        .allMatch(copy -> copy.stateMachine.getProofAgeNanos() < MILLISECONDS.toNanos(700));
   }
 
   @Test
-  void requestedEntryArrivesBeforeTheIdleInterval() {
+  void requestedClosureAndProofArriveBeforeTheIdleInterval() {
     ReplicationOptions rarelyIdle =
         new ReplicationOptions(SECONDS.toNanos(2), SECONDS.toNanos(5), 4096, 16384, 4096, 1 << 20);
     SimulatedShard quiet = new SimulatedShard(1, 40, rarelyIdle).createCluster();
     SimulatedCopy follower = quiet.getCopy(4);
     long position = follower.clock.getPosition();
-    follower.log.requestEntryAbove(position);
-    assertThat(quiet.waitUntil("an entry", () -> follower.log.getCommitted().position() > position))
+    follower.log.requestClosure(position);
+    assertThat(quiet.waitUntil("a closure", () -> follower.log.getClosure().position() >= position))
+        .isLessThan(60);
+    quiet.runFor(150);
+    follower.log.requestEntry();
+    assertThat(
+            quiet.waitUntil(
+                "a proof",
+                () -> follower.stateMachine.getProofAgeNanos() < MILLISECONDS.toNanos(60)))
         .isLessThan(60);
   }
 
@@ -68,10 +75,24 @@ final class ReplicationTest {
   void requestForAFarPositionMovesNoClockAndEnds() {
     SimulatedCopy primary = shard.getCopy(0);
     EntryId before = primary.log.getCommitted();
-    shard.getCopy(4).log.requestEntryAbove(Long.MAX_VALUE);
+    shard.getCopy(4).log.requestClosure(Long.MAX_VALUE);
     shard.runFor(2000);
     assertThat(primary.clock.getPosition() - before.position()).isLessThan(SECONDS.toNanos(3));
     assertThat(primary.log.getCommitted().index() - before.index()).isLessThan(70);
+  }
+
+  @Test
+  void idleShardClosesPositionsWithFewEntries() {
+    SimulatedCopy follower = shard.getCopy(4);
+    long firstIndex = follower.log.getCommitted().index();
+    for (int step = 0; step < 200; step++) {
+      shard.runFor(10);
+      long closedPosition =
+          Math.max(follower.log.getClosure().position(), follower.log.getCommitted().position());
+      assertThat(shard.getCopy(0).clock.getPosition() - closedPosition)
+          .isLessThan(MILLISECONDS.toNanos(130));
+    }
+    assertThat(follower.log.getCommitted().index() - firstIndex).isLessThan(6);
   }
 
   @Test

@@ -8,7 +8,7 @@ import io.cellgate.core.codec.ByteWriter;
  *
  * @param readable whether the copy is verified and recently proved its freshness
  * @param primaryIndex the primary of {@code term} as an index into the shard's copies, or -1
- * @param closedPosition of its last applied entry
+ * @param closedPosition every entry at or below it is applied
  * @param resolvedPosition at most {@code closedPosition}, and below every in-doubt PREPARE
  */
 public record CopyReport(
