@@ -5,10 +5,10 @@ import io.cellgate.workload.marketplace.VersionedRow;
 import io.cellgate.workload.marketplace.VersionedTable;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 
@@ -29,7 +29,7 @@ public final class VersionChecker {
   private final AtomicIntegerArray minVersions;
   private final AtomicIntegerArray maxVersions;
   private final Map<Long, Acknowledgement> acknowledgements = new ConcurrentHashMap<>();
-  private final Queue<Acknowledgement> expiryQueue = new ArrayDeque<>();
+  private final Deque<Acknowledgement> expiryQueue = new ArrayDeque<>();
 
   /** Every acknowledgement that is not in {@link #acknowledgements} came before this time. */
   private volatile long expiryTimeNanos;
@@ -71,7 +71,11 @@ public final class VersionChecker {
 
   public synchronized void recordAcknowledgement(long key, long timeNanos) {
     int version = minVersions.get(getIndex(key)) + 1;
-    Acknowledgement acknowledgement = new Acknowledgement(getVersionId(key, version), timeNanos);
+    // Threads may get here out of order, and the n-th time must not precede the earlier ones.
+    long orderedTimeNanos =
+        expiryQueue.isEmpty() ? timeNanos : Math.max(timeNanos, expiryQueue.getLast().timeNanos());
+    Acknowledgement acknowledgement =
+        new Acknowledgement(getVersionId(key, version), orderedTimeNanos);
     // Published before the version, so that a reader that sees the version finds its time.
     acknowledgements.put(acknowledgement.versionId(), acknowledgement);
     expiryQueue.add(acknowledgement);

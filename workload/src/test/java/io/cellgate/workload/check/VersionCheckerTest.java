@@ -40,6 +40,14 @@ class VersionCheckerTest {
   }
 
   @Test
+  void datesAVersionByTheLastOfItsAcknowledgements() {
+    acknowledgeUpdate(2000);
+    acknowledgeUpdate(1000);
+    checkVersion(1, 6500);
+    assertThat(findings.getViolationCounts()).isEmpty();
+  }
+
+  @Test
   void reportsAStaleReadWhoseAcknowledgementHasExpired() {
     acknowledgeUpdate(1000);
     acknowledgeUpdate(60_000);
