@@ -21,6 +21,10 @@ public final class ClusterLocator {
       description = "The topology file of a deployed cluster.")
   private @Nullable Path configFile;
 
+  public boolean isLocal() {
+    return dataDirectory != null;
+  }
+
   public ClusterConfig loadConfig() {
     if (dataDirectory == null && configFile != null) {
       return TopologyFile.read(configFile);

@@ -8,7 +8,6 @@ import io.cellgate.cli.config.ClusterConfig;
 import io.cellgate.workload.bench.Benchmark;
 import io.cellgate.workload.bench.BenchmarkOptions;
 import io.cellgate.workload.bench.Scenario;
-import io.cellgate.workload.client.JdbcDriver;
 import io.cellgate.workload.client.Target;
 import io.cellgate.workload.marketplace.Dataset;
 import io.cellgate.workload.marketplace.Loader;
@@ -91,18 +90,7 @@ final class BenchCommand implements Callable<Integer> {
       description = "Multiplies the number of connections, which follows from the rate.")
   private double connectionFactor;
 
-  @Option(
-      names = "--driver",
-      paramLabel = "NAME",
-      defaultValue = "mariadb",
-      description = "The JDBC driver: mariadb or mysql.")
-  private JdbcDriver driver;
-
-  @Option(
-      names = "--driver-property",
-      paramLabel = "KEY=VALUE",
-      description = "A JDBC property, such as sslMode=verify-full. May be repeated.")
-  private @Nullable Map<String, String> driverProperties;
+  @Mixin private DriverOptions driverOptions;
 
   @Option(
       names = "--site",
@@ -159,9 +147,7 @@ final class BenchCommand implements Callable<Integer> {
             Objects.requireNonNullElse(sites, List.of()),
             connectionFactor,
             startTime);
-    Target target =
-        BenchCluster.createTarget(
-            config, driver, Objects.requireNonNullElse(driverProperties, Map.of()));
+    Target target = driverOptions.createTarget(config);
     Benchmark benchmark = new Benchmark(target, options);
     if (clientIndex == 0) {
       admin.waitUntilServing(SERVING_TIMEOUT);

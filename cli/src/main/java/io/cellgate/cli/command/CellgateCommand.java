@@ -28,6 +28,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       ClusterCommand.class,
       FaultCommand.class,
       BenchCommand.class,
+      VerifyCommand.class,
       TopologyCommand.class,
       CertificatesCommand.class,
       ServerCommands.Node.class,

@@ -8,16 +8,16 @@ import java.util.random.RandomGenerator;
  * responses. An idle client claims the next time and sleeps until then. When every client is busy,
  * the unclaimed times are the queue, so it needs neither memory nor a dispatcher thread.
  */
-final class ArrivalSchedule {
+public final class ArrivalSchedule {
   private final double meanGapNanos;
   private final AtomicLong lastArrivalNanos;
 
-  ArrivalSchedule(double requestsPerSecond, long startNanos) {
+  public ArrivalSchedule(double requestsPerSecond, long startNanos) {
     this.meanGapNanos = 1e9 / requestsPerSecond;
     this.lastArrivalNanos = new AtomicLong(startNanos);
   }
 
-  long claimArrivalNanos(RandomGenerator random) {
+  public long claimArrivalNanos(RandomGenerator random) {
     return lastArrivalNanos.addAndGet(Math.round(random.nextExponential() * meanGapNanos));
   }
 }

@@ -3,8 +3,8 @@ package io.cellgate.workload.bench;
 import java.util.concurrent.locks.LockSupport;
 
 /** The time since the start of the measurement. It is negative during the warmup. */
-record RunClock(long originNanos) {
-  long getElapsedNanos() {
+public record RunClock(long originNanos) {
+  public long getElapsedNanos() {
     return System.nanoTime() - originNanos;
   }
 
@@ -12,7 +12,7 @@ record RunClock(long originNanos) {
     return getElapsedNanos() / 1e9;
   }
 
-  void sleepUntil(long elapsedNanos) throws InterruptedException {
+  public void sleepUntil(long elapsedNanos) throws InterruptedException {
     long remainingNanos;
     do {
       if (Thread.interrupted()) {

@@ -1,0 +1,103 @@
+package io.cellgate.cli.verify;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cellgate.cli.config.ClusterConfig;
+import io.cellgate.cli.config.DataDirectory;
+import io.cellgate.cli.config.DurableFiles;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Copies, restores and damages the data directories of a local cluster's nodes. */
+public final class NodeDisks {
+  private static final int DAMAGED_BYTE_COUNT = 16;
+
+  private final ClusterConfig config;
+
+  public NodeDisks(ClusterConfig config) {
+    this.config = config;
+  }
+
+  /** Returns the non-empty log segments of a node, oldest first. */
+  public List<Path> listLogSegments(String id) {
+    return listFiles(getDirectory(id).resolve("state/log"), ".log");
+  }
+
+  public List<Path> listTableFiles(String id) {
+    return listFiles(getDirectory(id).resolve("state/engine"), ".sst");
+  }
+
+  /** Inverts some bytes of {@code file}, at {@code fraction} of its length. */
+  public static void damageFile(Path file, double fraction) {
+    try (RandomAccessFile content = new RandomAccessFile(file.toFile(), "rw")) {
+      long start = (long) (content.length() * fraction);
+      for (long offset = start;
+          offset < Math.min(start + DAMAGED_BYTE_COUNT, content.length());
+          offset++) {
+        content.seek(offset);
+        int value = content.read();
+        content.seek(offset);
+        content.write(~value);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  boolean hasBackup(String id) {
+    return Files.exists(getBackupRoot().resolve(id));
+  }
+
+  /** The node must be paused or stopped, so that the copy is one that a crash could leave. */
+  void createBackup(String id) {
+    replaceTree(getDirectory(id), getBackupRoot().resolve(id));
+  }
+
+  void restoreBackup(String id) {
+    replaceTree(getBackupRoot().resolve(id), getDirectory(id));
+  }
+
+  void wipeDisk(String id) {
+    DurableFiles.deleteTree(getDirectory(id));
+  }
+
+  void deleteBackups() {
+    DurableFiles.deleteTree(getBackupRoot());
+  }
+
+  private Path getDirectory(String id) {
+    return new DataDirectory(config, id).getPath();
+  }
+
+  private Path getBackupRoot() {
+    return config.getDataRoot().resolve("verify-backups");
+  }
+
+  private static List<Path> listFiles(Path directory, String suffix) {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files
+          .filter(file -> file.toString().endsWith(suffix) && file.toFile().length() > 0)
+          .sorted()
+          .toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static void replaceTree(Path source, Path destination) {
+    DurableFiles.deleteTree(destination);
+    DurableFiles.createDirectories(requireNonNull(destination.getParent()));
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, destination.resolve(source.relativize(path)));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,114 @@
+package io.cellgate.workload.verify;
+
+import io.cellgate.workload.client.Statements;
+import io.cellgate.workload.verify.history.Step;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+
+/**
+ * The SQL for the table of lists. Every append also moves an entry of the secondary index, and
+ * rewrites padding, so that logs are truncated and copies need snapshots within one run.
+ */
+public record ListTable(String database, int slotCount) {
+  private static final int PADDING_BYTES = 1500;
+
+  /** A SELECT without its first word, and the keys that it must answer for. */
+  record Query(String text, List<Long> keys) {}
+
+  public String getName() {
+    return database + ".lists";
+  }
+
+  /** Creates the table, and returns the shard of each slot. May be repeated. */
+  List<Integer> createTable(Connection connection) throws SQLException {
+    Statements.execute(connection, "CREATE DATABASE IF NOT EXISTS " + database);
+    Statements.execute(
+        connection,
+        """
+        CREATE TABLE IF NOT EXISTS %s (
+          slot INT NOT NULL, id BIGINT NOT NULL, group_id BIGINT NOT NULL, version INT NOT NULL,
+          elements TEXT NOT NULL, padding TEXT NOT NULL,
+          PRIMARY KEY (slot, id), KEY by_group (group_id, version)
+        ) PARTITION BY KEY (slot)\
+        """
+            .formatted(getName()));
+    List<Integer> shardsBySlot = new ArrayList<>();
+    for (long key = 0; key < slotCount; key++) {
+      shardsBySlot.addAll(
+          Statements.queryRows(
+              connection,
+              "EXPLAIN SELECT " + selectKeys(List.of(key)).text(),
+              row -> row.getInt("shards")));
+    }
+    return shardsBySlot;
+  }
+
+  Query selectKeys(List<Long> keys) {
+    return createQuery("WHERE " + formatKeyCondition(keys), keys);
+  }
+
+  Query lockKeys(List<Long> keys) {
+    return createQuery("WHERE " + formatKeyCondition(keys) + " FOR UPDATE", keys);
+  }
+
+  /** Reads the secondary index of every shard. */
+  Query selectGroups(long firstGroupId, long groupCount) {
+    return createQuery(
+        "WHERE group_id BETWEEN %s AND %s".formatted(firstGroupId, firstGroupId + groupCount - 1),
+        KeySpace.listKeys(firstGroupId, groupCount));
+  }
+
+  /** Appends in the database, and creates the lists that are absent. */
+  String formatAppend(List<Step.Row> appends) {
+    return formatUpsert(appends, "CONCAT(elements, VALUES(elements))");
+  }
+
+  /** Appends only if the list exists. */
+  String formatUpdate(Step.Row append) {
+    return "UPDATE %s SET version = version + 1, elements = CONCAT(elements, %s) WHERE %s"
+        .formatted(
+            getName(),
+            Statements.quoteString(append.elements()),
+            formatKeyCondition(List.of(append.key())));
+  }
+
+  /** Overwrites a list with a value that the client computed, which could lose an update. */
+  String formatOverwrite(Step.Row list) {
+    return formatUpsert(List.of(list), "VALUES(elements)");
+  }
+
+  private String formatUpsert(List<Step.Row> rows, String newElements) {
+    return "INSERT INTO %s VALUES %s ON DUPLICATE KEY UPDATE version = version + 1, elements = %s"
+        .formatted(
+            getName(),
+            rows.stream().map(this::formatValues).collect(Collectors.joining(", ")),
+            newElements);
+  }
+
+  private String formatValues(Step.Row row) {
+    byte[] padding = new byte[PADDING_BYTES];
+    new SplittableRandom(row.key()).nextBytes(padding);
+    return "(%s, %s, %s, 1, %s, '%s')"
+        .formatted(
+            row.key() % slotCount,
+            row.key(),
+            row.key() / KeySpace.GROUP_SIZE,
+            Statements.quoteString(row.elements()),
+            Base64.getEncoder().encodeToString(padding));
+  }
+
+  private Query createQuery(String condition, List<Long> keys) {
+    return new Query("id, elements FROM " + getName() + " " + condition, keys);
+  }
+
+  private String formatKeyCondition(List<Long> keys) {
+    return keys.stream()
+        .map(key -> "(slot = %s AND id = %s)".formatted(key % slotCount, key))
+        .collect(Collectors.joining(" OR "));
+  }
+}

@@ -1,0 +1,178 @@
+package io.cellgate.workload.verify;
+
+import io.cellgate.workload.verify.history.Operation;
+import io.cellgate.workload.verify.history.Step;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Generates one client's random operations. Not thread-safe. */
+final class OperationGenerator {
+  /** Beyond the staleness bound and the retained history, so that both limits are reached. */
+  private static final int MAX_THINK_MILLIS = 9000;
+
+  /** The newest operation of any client that passed its token on, and the group that it used. */
+  record Handoff(RecordingSession.Token token, long groupId) {}
+
+  private final RecordingSession session;
+  private final ListTable table;
+  private final KeySpace keySpace;
+  private final AtomicReference<@Nullable Handoff> latestHandoff;
+  private final RandomGenerator random;
+
+  OperationGenerator(
+      RecordingSession session,
+      ListTable table,
+      KeySpace keySpace,
+      AtomicReference<@Nullable Handoff> latestHandoff,
+      RandomGenerator random) {
+    this.session = session;
+    this.table = table;
+    this.keySpace = keySpace;
+    this.latestHandoff = latestHandoff;
+    this.random = random;
+  }
+
+  void runOperation(Operation.Kind kind) throws InterruptedException {
+    if (kind.isWrite()) {
+      runWrite(kind);
+    } else {
+      runRead(kind);
+    }
+  }
+
+  private void runWrite(Operation.Kind kind) throws InterruptedException {
+    KeySpace.Group group = keySpace.drawActiveGroup(random);
+    boolean succeeded =
+        session.runOperation(
+            kind,
+            () ->
+                kind == Operation.Kind.AUTOCOMMIT_WRITE
+                    ? runAutocommitWrite(group)
+                    : runWriteTransaction(group));
+    if (succeeded && publishToken(group.getId()) && drawChance(25)) {
+      // Reads its own write while the replicas are still behind it.
+      session.runOperation(
+          Operation.Kind.REPLICA_READ, () -> runReads(Operation.Kind.REPLICA_READ, group.getId()));
+    }
+  }
+
+  private void runRead(Operation.Kind kind) throws InterruptedException {
+    Handoff handoff = drawChance(kind.isOnPrimaries() ? 60 : 20) ? latestHandoff.get() : null;
+    long groupId = handoff == null ? keySpace.drawGroupToRead(random) : handoff.groupId();
+    boolean succeeded =
+        session.runOperation(
+            kind,
+            () -> {
+              // A primary read must see the newest write without being given its token.
+              if (handoff != null && !kind.isOnPrimaries()) {
+                if (kind == Operation.Kind.REPLICA_READ && drawChance(50)) {
+                  session.setTokenHint(handoff.token());
+                } else {
+                  session.setToken(handoff.token());
+                }
+              }
+              return runReads(kind, groupId);
+            });
+    if (succeeded && drawChance(10)) {
+      publishToken(groupId);
+    }
+  }
+
+  private boolean runReads(Operation.Kind kind, long groupId)
+      throws SQLException, InterruptedException {
+    if (kind == Operation.Kind.REPLICA_READ
+        || (kind == Operation.Kind.PRIMARY_READ && drawChance(60))) {
+      session.read(drawQuery(groupId));
+      return true;
+    }
+    boolean isLong = kind == Operation.Kind.LONG_SNAPSHOT;
+    session.execute(
+        isLong ? "START TRANSACTION WITH CONSISTENT SNAPSHOT" : "START TRANSACTION READ ONLY");
+    session.read(drawQuery(groupId));
+    if (isLong || (kind == Operation.Kind.REPLICA_TRANSACTION && drawChance(2))) {
+      Thread.sleep(random.nextInt(MAX_THINK_MILLIS));
+    }
+    for (int remaining = random.nextInt(1, 4); remaining > 0; remaining--) {
+      session.read(drawQuery(drawChance(70) ? groupId : keySpace.drawGroupToRead(random)));
+    }
+    session.commit();
+    return true;
+  }
+
+  private ListTable.Query drawQuery(long groupId) {
+    return switch (random.nextInt(4)) {
+      case 0 -> table.selectGroups(groupId, 1);
+      case 1 -> table.selectKeys(KeySpace.drawKeys(groupId, 1, random));
+      default ->
+          table.selectKeys(
+              KeySpace.drawKeys(groupId, random.nextInt(2, KeySpace.GROUP_SIZE + 1), random));
+    };
+  }
+
+  private boolean runAutocommitWrite(KeySpace.Group group) throws SQLException {
+    List<Step.Row> appends = group.createAppends(drawChance(60) ? 1 : random.nextInt(2, 4), random);
+    session.appendAndCommit(
+        appends.size() == 1 && drawChance(30)
+            ? table.formatUpdate(appends.getFirst())
+            : table.formatAppend(appends),
+        appends);
+    return true;
+  }
+
+  private boolean runWriteTransaction(KeySpace.Group group) throws SQLException {
+    session.execute("BEGIN");
+    for (int remaining = random.nextInt(2, 5); remaining > 0; remaining--) {
+      runTransactionStatement(drawChance(70) ? group : keySpace.drawActiveGroup(random));
+    }
+    if (drawChance(5)) {
+      session.execute("ROLLBACK");
+      return false;
+    }
+    session.commit();
+    return true;
+  }
+
+  private void runTransactionStatement(KeySpace.Group group) throws SQLException {
+    switch (random.nextInt(12)) {
+      case 0, 1, 2 ->
+          session.read(
+              table.selectKeys(KeySpace.drawKeys(group.getId(), random.nextInt(1, 3), random)));
+      case 3 -> session.read(drawQuery(group.getId()));
+      case 4 -> session.read(table.lockKeys(KeySpace.drawKeys(group.getId(), 1, random)));
+      case 5, 6 -> {
+        Step.Row append = group.createAppends(1, random).getFirst();
+        String elements =
+            session.read(table.selectKeys(List.of(append.key()))).getFirst().elements();
+        session.append(
+            table.formatOverwrite(new Step.Row(append.key(), elements + append.elements())),
+            List.of(append));
+      }
+      case 7 -> {
+        List<Step.Row> appends = group.createAppends(random.nextInt(1, 3), random);
+        session.execute("SAVEPOINT before_append");
+        session.append(table.formatAppend(appends), appends);
+        session.execute("ROLLBACK TO SAVEPOINT before_append");
+        session.markLastAppendUndone();
+      }
+      default -> {
+        List<Step.Row> appends = group.createAppends(random.nextInt(1, 3), random);
+        session.appendOrContinue(table.formatAppend(appends), appends);
+      }
+    }
+  }
+
+  private boolean publishToken(long groupId) {
+    RecordingSession.Token token = session.fetchToken();
+    if (token != null) {
+      latestHandoff.set(new Handoff(token, groupId));
+    }
+    return token != null;
+  }
+
+  private boolean drawChance(int percent) {
+    return random.nextInt(100) < percent;
+  }
+}

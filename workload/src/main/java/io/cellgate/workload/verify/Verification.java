@@ -1,0 +1,205 @@
+package io.cellgate.workload.verify;
+
+import static io.cellgate.workload.verify.history.Operation.Kind.AUTOCOMMIT_WRITE;
+import static io.cellgate.workload.verify.history.Operation.Kind.FINAL_PRIMARY_READ;
+import static io.cellgate.workload.verify.history.Operation.Kind.FINAL_REPLICA_READ;
+import static io.cellgate.workload.verify.history.Operation.Kind.LONG_SNAPSHOT;
+import static io.cellgate.workload.verify.history.Operation.Kind.PRIMARY_READ;
+import static io.cellgate.workload.verify.history.Operation.Kind.REPLICA_READ;
+import static io.cellgate.workload.verify.history.Operation.Kind.REPLICA_TRANSACTION;
+import static io.cellgate.workload.verify.history.Operation.Kind.WRITE_TRANSACTION;
+
+import io.cellgate.workload.bench.ArrivalSchedule;
+import io.cellgate.workload.bench.RunClock;
+import io.cellgate.workload.client.RetryingConnection;
+import io.cellgate.workload.client.Statements;
+import io.cellgate.workload.client.Target;
+import io.cellgate.workload.client.Tasks;
+import io.cellgate.workload.verify.history.Event;
+import io.cellgate.workload.verify.history.History;
+import io.cellgate.workload.verify.history.HistoryFile;
+import io.cellgate.workload.verify.history.Operation;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Runs open-loop list-append traffic through every router, and records its history. */
+public final class Verification {
+  private static final int MIN_RATE = 10;
+  private static final int MAX_RATE = 10_000;
+  private static final int SLOTS_PER_SHARD = 16;
+  private static final int OPERATIONS_PER_SECOND_PER_GROUP = 6;
+  private static final int GROUPS_PER_FINAL_READ = 16;
+  private static final Duration MAX_START_DELAY = Duration.ofSeconds(2);
+  private static final Duration FINAL_READ_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration FINAL_READ_RETRY_DELAY = Duration.ofMillis(500);
+  private static final Duration TIGHT_STALENESS = Duration.ofMillis(700);
+
+  /** {@code rate} is in operations per second, over all routers. */
+  public record Options(long seed, double rate, Duration duration) {
+    public Options {
+      if (!(rate >= MIN_RATE && rate <= MAX_RATE)) {
+        throw new IllegalArgumentException(
+            "the rate is %s, expected %s to %s".formatted(rate, MIN_RATE, MAX_RATE));
+      }
+      if (!duration.isPositive()) {
+        throw new IllegalArgumentException("the duration must be positive");
+      }
+    }
+  }
+
+  private final Target target;
+  private final Options options;
+  private final ListTable table;
+  private final KeySpace keySpace;
+  private final SplittableRandom seeds;
+  private final AtomicReference<OperationGenerator.@Nullable Handoff> latestHandoff =
+      new AtomicReference<>();
+
+  public Verification(Target target, Options options) {
+    this.target = target;
+    this.options = options;
+    this.table =
+        new ListTable(
+            "cellgate_verify_" + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextInt()),
+            SLOTS_PER_SHARD * target.shardCount());
+    this.keySpace = new KeySpace((int) Math.ceil(options.rate() / OPERATIONS_PER_SECOND_PER_GROUP));
+    this.seeds = new SplittableRandom(options.seed());
+  }
+
+  /** Runs the clients and {@code activities} in a new database, then reads every list. */
+  public void recordHistory(Path file, List<Recording.Activity> activities)
+      throws IOException, SQLException, InterruptedException {
+    History.Header header;
+    try (RetryingConnection connection = target.openRetryingConnection()) {
+      header =
+          new History.Header(options.seed(), table.database(), connection.run(table::createTable));
+    }
+    try (HistoryFile historyFile = new HistoryFile(file, header)) {
+      Recording recording =
+          new Recording(
+              new RunClock(System.nanoTime()), options.duration().toNanos(), table, historyFile);
+      List<Tasks.Task> tasks = new ArrayList<>();
+      activities.forEach(activity -> tasks.add(() -> activity.run(recording)));
+      for (int routerIndex = 0; routerIndex < target.routers().size(); routerIndex++) {
+        tasks.addAll(createClients(recording, routerIndex));
+      }
+      Tasks.runAll(tasks, List.of());
+      // After this, a replica may miss nothing, and commits with an unknown outcome have ended.
+      Thread.sleep(RecordingSession.DEFAULT_STALENESS);
+      for (int routerIndex = 0; routerIndex < target.routers().size(); routerIndex++) {
+        readAllLists(recording, routerIndex, FINAL_REPLICA_READ);
+      }
+      readAllLists(recording, 0, FINAL_PRIMARY_READ);
+    }
+  }
+
+  public void dropDatabase() throws SQLException, InterruptedException {
+    try (RetryingConnection connection = target.openRetryingConnection()) {
+      connection.run(opened -> {
+        Statements.execute(opened, "DROP DATABASE IF EXISTS " + table.database());
+        return true;
+      });
+    }
+  }
+
+  /** Replica readers have their own connections, so that they go on while writers are blocked. */
+  private List<Tasks.Task> createClients(Recording recording, int routerIndex) {
+    double rate = options.rate() / target.routers().size();
+    List<Tasks.Task> clients = new ArrayList<>();
+    clients.addAll(
+        createPool(
+            recording, routerIndex, 0.65 * rate, 0.5, List.of(REPLICA_READ, REPLICA_TRANSACTION)));
+    clients.addAll(
+        createPool(
+            recording,
+            routerIndex,
+            0.35 * rate,
+            2,
+            List.of(AUTOCOMMIT_WRITE, AUTOCOMMIT_WRITE, WRITE_TRANSACTION, PRIMARY_READ)));
+    // A router holds at most 16 long snapshots.
+    clients.addAll(createPool(recording, routerIndex, 0.5, 8, List.of(LONG_SNAPSHOT)));
+    return clients;
+  }
+
+  /** The pool keeps up while its operations take less than {@code busySeconds} on average. */
+  private List<Tasks.Task> createPool(
+      Recording recording,
+      int routerIndex,
+      double rate,
+      double busySeconds,
+      List<Operation.Kind> kinds) {
+    ArrivalSchedule schedule = new ArrivalSchedule(rate, 0);
+    List<Tasks.Task> clients = new ArrayList<>();
+    for (int i = 0; i < 4 + rate * busySeconds; i++) {
+      RecordingSession session =
+          new RecordingSession(
+              target,
+              recording,
+              routerIndex,
+              i % 10 == 9 ? TIGHT_STALENESS : RecordingSession.DEFAULT_STALENESS);
+      RandomGenerator random = seeds.split();
+      clients.add(() -> runClient(recording, session, schedule, kinds, random));
+    }
+    return clients;
+  }
+
+  private void runClient(
+      Recording recording,
+      RecordingSession session,
+      ArrivalSchedule schedule,
+      List<Operation.Kind> kinds,
+      RandomGenerator random)
+      throws InterruptedException {
+    OperationGenerator generator =
+        new OperationGenerator(session, table, keySpace, latestHandoff, random);
+    try (session) {
+      for (long intendedNanos = schedule.claimArrivalNanos(random);
+          intendedNanos < recording.durationNanos();
+          intendedNanos = schedule.claimArrivalNanos(random)) {
+        recording.clock().sleepUntil(intendedNanos);
+        if (random.nextInt(10) == 0) {
+          session.returnToHomeRouter();
+        }
+        Operation.Kind kind = kinds.get(random.nextInt(kinds.size()));
+        if (recording.getElapsedNanos() - intendedNanos > MAX_START_DELAY.toNanos()) {
+          session.recordUnsentOperation(kind, intendedNanos);
+        } else {
+          generator.runOperation(kind);
+        }
+      }
+    }
+  }
+
+  private void readAllLists(Recording recording, int routerIndex, Operation.Kind kind)
+      throws InterruptedException {
+    try (RecordingSession session =
+        new RecordingSession(target, recording, routerIndex, RecordingSession.DEFAULT_STALENESS)) {
+      for (long groupId = 0; groupId < keySpace.getGroupCount(); groupId += GROUPS_PER_FINAL_READ) {
+        ListTable.Query query = table.selectGroups(groupId, GROUPS_PER_FINAL_READ);
+        long deadlineNanos = recording.getElapsedNanos() + FINAL_READ_TIMEOUT.toNanos();
+        while (!session.runOperation(kind, () -> !session.read(query).isEmpty())) {
+          if (recording.getElapsedNanos() > deadlineNanos) {
+            recording
+                .historyFile()
+                .appendClusterFailure(
+                    new Event.ClusterFailure(
+                        "a %s was refused for %s s".formatted(kind, FINAL_READ_TIMEOUT.toSeconds()),
+                        recording.getElapsedNanos()));
+            return;
+          }
+          Thread.sleep(FINAL_READ_RETRY_DELAY);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,33 @@
+package io.cellgate.workload.verify.check;
+
+/** The kinds of violation, each with the promise that it breaks. */
+public enum Anomaly {
+  LOST_WRITE("1: no acknowledged write is lost"),
+  ISOLATED_WRITE("1, 5: a cut-off site acknowledges no write"),
+  PARTIAL_COMMIT("2: a transaction takes effect on all its shards or none"),
+  FRACTURED_READ("2: a reader sees all of a transaction or none"),
+  NON_REPEATABLE_READ("3: a transaction sees one cut"),
+  OLDER_THAN_TOKEN("3: a token never reads older data"),
+  STALE_REPLICA_READ("4: a replica read is within its staleness bound"),
+  DIVERGENT_READ("5: every copy has one order of writes"),
+  STALE_PRIMARY_READ("a primary read sees every acknowledged write"),
+  ABORTED_WRITE("a definite error or a rollback has no effect"),
+  DIRTY_READ("no write is visible before its commit"),
+  MISSED_OWN_WRITE("a transaction sees its own writes"),
+  DEPENDENCY_CYCLE("snapshot isolation"),
+  INVALID_CONTENT("each write takes effect once, and unchanged"),
+  UNDOCUMENTED_ERROR("errors have the documented codes"),
+  CLUSTER_FAILURE("no process exits, and the cluster recovers"),
+  LOW_AVAILABILITY("requests are served"),
+  LONG_OUTAGE("5: a shard's outage is bounded");
+
+  private final String promise;
+
+  Anomaly(String promise) {
+    this.promise = promise;
+  }
+
+  public String getPromise() {
+    return promise;
+  }
+}

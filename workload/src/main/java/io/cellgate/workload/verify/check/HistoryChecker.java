@@ -1,0 +1,140 @@
+package io.cellgate.workload.verify.check;
+
+import io.cellgate.workload.verify.check.DependencyGraph.Dependency;
+import io.cellgate.workload.verify.history.Event;
+import io.cellgate.workload.verify.history.History;
+import io.cellgate.workload.verify.history.Operation;
+import io.cellgate.workload.verify.history.Step;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Checks a history against every promise. It needs no cluster. */
+public final class HistoryChecker {
+  private static final Set<Integer> DOCUMENTED_ERROR_CODES =
+      Set.of(Operation.Failure.NO_RESPONSE, 1205, 1213, 9001, 9002, 9003, 9004);
+
+  /** {@code maxStalenessNanos} is the age of the oldest write that any replica read missed. */
+  public record Verdict(Violations violations, Availability availability, long maxStalenessNanos) {
+    public boolean hasPassed() {
+      return violations.getCounts().isEmpty();
+    }
+  }
+
+  private final History history;
+  private final List<Operation> operations;
+  private final Violations violations;
+  private final VersionOrders orders;
+  private final DependencyGraph graph;
+
+  private HistoryChecker(History history) {
+    this.history = history;
+    this.operations = history.operations();
+    this.violations = new Violations(operations);
+    this.orders = new VersionOrders(operations, violations);
+    this.graph = new DependencyGraph(operations.size());
+  }
+
+  public static Verdict checkHistory(History history, Availability.Limits limits) {
+    return new HistoryChecker(history).runChecks(limits);
+  }
+
+  private Verdict runChecks(Availability.Limits limits) {
+    ReadChecker readChecker = new ReadChecker(operations, orders, violations);
+    for (int index = 0; index < operations.size(); index++) {
+      checkErrors(index);
+      checkFinalEffect(index);
+      checkIsolation(index);
+      addDependencies(index, readChecker.checkReads(index));
+    }
+    orders.getAllOrders().forEach(this::addWriteDependencies);
+    graph.findCycles().forEach(this::reportCycle);
+    for (Event.ClusterFailure failure : history.clusterFailures()) {
+      violations.addViolation(
+          Anomaly.CLUSTER_FAILURE,
+          "at %s s, %s".formatted(failure.timeNanos() / 1_000_000_000, failure.description()));
+    }
+    Availability availability = new Availability(history);
+    availability.checkLimits(limits, violations);
+    return new Verdict(violations, availability, readChecker.getMaxStalenessNanos());
+  }
+
+  private void checkErrors(int index) {
+    for (Operation.Failure error : operations.get(index).errors()) {
+      if (!DOCUMENTED_ERROR_CODES.contains(error.code())) {
+        violations.addViolation(Anomaly.UNDOCUMENTED_ERROR, "error " + error.code(), index);
+      }
+    }
+  }
+
+  private void checkFinalEffect(int index) {
+    Operation operation = operations.get(index);
+    List<Step.Row> appends = operation.listRows(Step.Type.APPEND);
+    List<Step.Row> absentAppends =
+        appends.stream()
+            .filter(row -> orders.getOrder(row.key()).findElement(row.elements()) < 0)
+            .toList();
+    if (absentAppends.isEmpty()) {
+      return;
+    }
+    String description = "the final lists lack " + absentAppends;
+    if (operation.outcome() == Operation.Outcome.SUCCEEDED) {
+      violations.addViolation(Anomaly.LOST_WRITE, description, index);
+    }
+    if (absentAppends.size() < appends.size()) {
+      violations.addViolation(Anomaly.PARTIAL_COMMIT, description, index);
+    }
+  }
+
+  private void checkIsolation(int index) {
+    Operation operation = operations.get(index);
+    if (!operation.isAcknowledgedWrite()) {
+      return;
+    }
+    for (Event.Fault fault : history.faults()) {
+      Event.Isolation isolation = fault.isolation();
+      if (isolation != null
+          && isolation.site().equals(operation.site())
+          && operation.steps().getLast().startNanos() > isolation.startNanos()
+          && operation.endNanos() < isolation.endNanos()) {
+        violations.addViolation(Anomaly.ISOLATED_WRITE, "during " + fault.description(), index);
+      }
+    }
+  }
+
+  private void addDependencies(int index, Collection<ReadChecker.VersionRead> reads) {
+    for (int source : operations.get(index).tokenSources()) {
+      graph.addEdge(source, Dependency.TOKEN, index);
+    }
+    for (ReadChecker.VersionRead read : reads) {
+      if (read.length() > 0) {
+        graph.addEdge(read.order().getWriter(read.length() - 1), Dependency.WRITE_READ, index);
+      }
+      if (read.length() < read.order().getLength()) {
+        graph.addEdge(index, Dependency.READ_WRITE, read.order().getWriter(read.length()));
+      }
+    }
+  }
+
+  private void addWriteDependencies(VersionOrder order) {
+    for (int i = 1; i < order.getLength(); i++) {
+      if (order.getWriter(i - 1) != order.getWriter(i)) {
+        graph.addEdge(order.getWriter(i - 1), Dependency.WRITE_WRITE, order.getWriter(i));
+      }
+    }
+  }
+
+  private void reportCycle(List<DependencyGraph.Edge> cycle) {
+    violations.addViolation(
+        cycle.stream().anyMatch(edge -> edge.dependency() == Dependency.TOKEN)
+            ? Anomaly.OLDER_THAN_TOKEN
+            : Anomaly.DEPENDENCY_CYCLE,
+        cycle.stream()
+            .filter(edge -> edge.dependency() != Dependency.COMMIT)
+            .map(edge ->
+                "#%s %s #%s".formatted(edge.fromOperation(), edge.dependency(), edge.toOperation()))
+            .collect(Collectors.joining(", ")),
+        cycle.stream().mapToInt(DependencyGraph.Edge::fromOperation).toArray());
+  }
+}

@@ -1,0 +1,17 @@
+package io.cellgate.workload.verify.history;
+
+import java.util.List;
+
+/** Everything that one run recorded. */
+public record History(
+    Header header,
+    List<Operation> operations,
+    List<Event.Fault> faults,
+    List<Event.ClusterFailure> clusterFailures) {
+  /** {@code shardsBySlot} has the shard of each value of the shard key. */
+  public record Header(long seed, String database, List<Integer> shardsBySlot) {
+    public int getShard(long key) {
+      return shardsBySlot.get(Math.floorMod(key, shardsBySlot.size()));
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package io.cellgate.workload.verify.history;
+
+import java.util.List;
+
+/**
+ * One transaction or autocommit statement, as its client saw it. Its index is the number of
+ * operations before it in the history.
+ *
+ * @param site the site of the router that was asked
+ * @param startNanos before its first statement was sent; for one never sent, its intended start
+ * @param endNanos after its last response arrived
+ * @param maxStalenessNanos the connection's {@code max_staleness}
+ * @param tokenSources the indexes of earlier operations that the connection's token covers
+ * @param errors every error that it got. The last one ended it, unless it succeeded
+ */
+public record Operation(
+    Kind kind,
+    String site,
+    long startNanos,
+    long endNanos,
+    long maxStalenessNanos,
+    List<Integer> tokenSources,
+    List<Step> steps,
+    Outcome outcome,
+    List<Failure> errors)
+    implements Event {
+  public enum Kind {
+    REPLICA_READ,
+    REPLICA_TRANSACTION,
+    /** Must be fresh at its start only. */
+    LONG_SNAPSHOT,
+    PRIMARY_READ,
+    AUTOCOMMIT_WRITE,
+    WRITE_TRANSACTION,
+    /** A replica read after the load and the faults have ended. */
+    FINAL_REPLICA_READ,
+    /** A primary read after all else, which defines the order of each list. */
+    FINAL_PRIMARY_READ;
+
+    public boolean isWrite() {
+      return this == AUTOCOMMIT_WRITE || this == WRITE_TRANSACTION;
+    }
+
+    public boolean isOnPrimaries() {
+      return isWrite() || this == PRIMARY_READ || this == FINAL_PRIMARY_READ;
+    }
+  }
+
+  public enum Outcome {
+    SUCCEEDED,
+    /** The client chose to roll back. */
+    ROLLED_BACK,
+    /** It got an error that promises no effect, or it never sent its commit. */
+    FAILED,
+    UNKNOWN;
+
+    public boolean mayHaveEffect() {
+      return this == SUCCEEDED || this == UNKNOWN;
+    }
+  }
+
+  /** A server's error code, or {@link #NO_RESPONSE}. */
+  public record Failure(int code, String message) {
+    public static final int NO_RESPONSE = 0;
+    public static final int CONFLICT = 1213;
+    public static final int OUTCOME_UNKNOWN = 9004;
+  }
+
+  /** Returns whether a client was told that this operation's appends are saved. */
+  public boolean isAcknowledgedWrite() {
+    return outcome == Outcome.SUCCEEDED && !listRows(Step.Type.APPEND).isEmpty();
+  }
+
+  public List<Step.Row> listRows(Step.Type type) {
+    return steps.stream()
+        .filter(step -> step.type() == type)
+        .flatMap(step -> step.rows().stream())
+        .toList();
+  }
+}
