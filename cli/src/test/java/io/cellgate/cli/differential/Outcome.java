@@ -17,6 +17,8 @@ import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * What a server answered, in a form that is equal for equivalent answers.
@@ -26,6 +28,8 @@ import java.util.Locale;
  */
 record Outcome(int errorCode, String message, List<String> columnTypes, List<String> rows) {
   private static final int UNSUPPORTED = 1235;
+  private static final Pattern OPERAND_LITERAL =
+      Pattern.compile("(?<=[=<>] )(-?\\d{1,18}(\\.\\d+)?(e0)?|'(?<text>[^'\\\\]*)')(?=[ )]|$)");
 
   /** MySQL's limit on the scale of a DECIMAL. MariaDB's is 38. */
   private static final int MAX_SCALE = 30;
@@ -33,7 +37,7 @@ record Outcome(int errorCode, String message, List<String> columnTypes, List<Str
   /** Runs {@code sql} in the binary protocol if {@code prepared}, else in the text protocol. */
   static Outcome execute(Connection connection, String sql, Kind kind, boolean prepared) {
     try (Statement statement =
-        prepared ? connection.prepareStatement(sql) : connection.createStatement()) {
+        prepared ? prepareWithParameters(connection, sql) : connection.createStatement()) {
       statement.setEscapeProcessing(false);
       boolean hasRows =
           prepared ? ((PreparedStatement) statement).execute() : statement.execute(sql);
@@ -67,6 +71,26 @@ record Outcome(int errorCode, String message, List<String> columnTypes, List<Str
         ? "error " + errorCode + " " + message
         : "%s %d rows, of which these differ: %s"
             .formatted(columnTypes, rows.size(), ownRows.stream().limit(3).toList());
+  }
+
+  /** Sends the literals that follow a comparison or assignment as typed parameters. */
+  private static PreparedStatement prepareWithParameters(Connection connection, String sql)
+      throws SQLException {
+    PreparedStatement statement =
+        connection.prepareStatement(OPERAND_LITERAL.matcher(sql).replaceAll("?"));
+    Matcher literal = OPERAND_LITERAL.matcher(sql);
+    for (int index = 1; literal.find(); index++) {
+      if (literal.group("text") != null) {
+        statement.setString(index, literal.group("text"));
+      } else if (literal.group().contains("e")) {
+        statement.setDouble(index, Double.parseDouble(literal.group()));
+      } else if (literal.group().contains(".")) {
+        statement.setBigDecimal(index, new BigDecimal(literal.group()));
+      } else {
+        statement.setLong(index, Long.parseLong(literal.group()));
+      }
+    }
+    return statement;
   }
 
   private static Outcome readResult(ResultSet result, Kind kind) throws SQLException {
