@@ -19,6 +19,7 @@ import org.slf4j.LoggerFactory;
 final class Supervisor {
   private static final Logger LOGGER = LoggerFactory.getLogger(Supervisor.class);
 
+  private final OldGenerationLimit oldGenerationLimit = new OldGenerationLimit();
   private final ProcessContext context;
   private final ProcessController controller;
   private final @Nullable ProcessOwner owner;
@@ -55,6 +56,7 @@ final class Supervisor {
 
   /** Runs about once a second. */
   void runChecks() {
+    oldGenerationLimit.collectIfExceeded();
     controller.reloadFaults();
     if (owner != null && !owner.isAlive()) {
       LOGGER.info("Stopping, because the process that owns this temporary cluster has exited");

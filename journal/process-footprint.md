@@ -1,0 +1,59 @@
+# The footprint of a process
+
+## Problem
+
+Every copy is its own JVM: 23 processes in the default local cluster, which must start on 2 cores, and 1,280 at full size.
+The flags must keep the optimizing compiler, because the same processes are benchmarked.
+
+All figures are from a shared 32-core virtual machine whose load average was 35 to 85, so times are inflated. JDK 25.0.3.
+
+## Start-up
+
+`cluster up --shards 2`, three alternating runs of each variant. The last two columns are the mean of the ten nodes when the
+command returned. All variants use the serial collector, compact headers, one malloc arena and a RocksDB library that the build
+has extracted.
+
+| Variant | Wall time | CPU per node | Private memory per node |
+|---|---|---|---|
+| No cache | 8.1, 7.1, 7.2 s | 3.4 to 3.8 s | 68 MiB |
+| Ahead-of-time cache | 5.1, 4.6, 4.5 s | 1.7 to 1.8 s | 74 MiB |
+| The cache, with `ArchiveRelocationMode=0` | 4.5, 4.2, 4.8 s | 1.6 to 1.8 s | 56 MiB |
+
+The cache was expected to save memory and at first cost some. The JVM maps it at a random address and patches its pointers,
+which makes the pages private. Nodes now map it at its preferred address. Routers, which face clients and are few, keep the
+random one. 18 MiB of the cache is still written by each node.
+
+The training run is a whole one-shard cluster in one JVM. It and the dump take about 8 s, once per build. The cache's name is a
+checksum of the project's jars and the JDK's release file, so correctness does not rest on the JVM noticing a changed jar.
+
+Pinned to two cores that other work also used, the first `cluster up --shards 4` took 43 s including the cache, with no
+election after the first. The launcher starts at most two JVMs per core at once. Integration tests add
+`-XX:TieredStopAtLevel=1`.
+
+## Bug: the heap grew to its maximum
+
+Under a steady 8,000 reads/s, a node's heap rose by 1 MiB every few seconds with no full collection. The assumption was that
+the serial collector collects the old generation before expanding it. A program with 22 MiB of live arrays and `-Xmx1g` shows
+that it does not:
+
+| Collector | Largest heap |
+|---|---|
+| Serial | 1,013 MiB |
+| Parallel, one thread | 1,018 MiB |
+| G1, one thread | 1,024 MiB |
+
+A smaller `-Xmx` would also shrink the version history and the largest transaction. Instead each process checks its old
+generation once a second, and collects it above 1.5 times its last live size plus 16 MiB. With about 30 MiB live, that pause took
+70 to 80 ms of CPU, well inside the 800 ms lease. It grows with the live size, so a node with a heap of several GiB should use a
+concurrent collector, for which the check turns itself off.
+
+## Router pauses
+
+A router's young collections took 30 to 61 ms, copying the same 10 MiB of connection state each time. With a tenuring
+threshold of 1, the last four of a 200 s run took 1.2 to 3.0 ms.
+
+## Idle cost
+
+On an idle 4-shard cluster with injected links, a replica used 41 ms of CPU per second in 220 wake-ups, a primary 49 ms without
+its compiler threads, and a router 73 ms. The wake-ups come from the primary's empty entry every 50 ms, its fsync, the reports that follow, and the
+timer of the injected link. This is not yet reduced.
