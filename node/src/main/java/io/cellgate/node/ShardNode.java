@@ -68,7 +68,7 @@ public final class ShardNode {
     this.topology = topology;
     this.network = network;
     this.loop = loop;
-    this.state = new ShardState(engine);
+    this.state = new ShardState(engine, limits.historyBytes());
     clock.observe(state.getClosedPosition());
     this.transfer = new StateTransfer(loop, engine, state, this::scheduleApply);
     this.log = logFactory.start(new LogListener(), transfer, state.getApplied());

@@ -1,5 +1,8 @@
 package io.cellgate.storage;
 
+import io.cellgate.core.codec.ByteCache;
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.KeyRange;
 import java.util.ArrayDeque;
@@ -47,6 +50,10 @@ public final class VersionStore {
   }
 
   private final Engine engine;
+
+  /** Results of the engine's point reads. A hit saves the JNI call and the search. */
+  private final ByteCache rowCache;
+
   private final NavigableMap<byte[], VersionChain> chains = new TreeMap<>(KeyRange.KEY_ORDER);
   private final Deque<Change> changes = new ArrayDeque<>();
   private long floorPosition;
@@ -54,8 +61,9 @@ public final class VersionStore {
   private long memoryBytes;
 
   /** Creates a store over {@code engine}, which holds the state as of the given entry. */
-  public VersionStore(Engine engine, long floorIndex, long floorPosition) {
+  public VersionStore(Engine engine, long floorIndex, long floorPosition, long rowCacheBytes) {
     this.engine = engine;
+    this.rowCache = new ByteCache(rowCacheBytes);
     this.floorIndex = floorIndex;
     this.floorPosition = floorPosition;
   }
@@ -94,7 +102,38 @@ public final class VersionStore {
   public byte @Nullable [] get(byte[] key, long position) {
     VersionChain chain = chains.get(key);
     Version version = chain == null ? null : chain.findAt(position);
-    return version == null ? engine.get(key) : version.write().value();
+    return version == null ? getStored(key) : version.write().value();
+  }
+
+  private byte @Nullable [] getStored(byte[] key) {
+    ByteReader cached = rowCache.find(key);
+    if (cached != null) {
+      return cached.readNullableBytes();
+    }
+    byte[] value = engine.get(key);
+    rowCache.put(key, new ByteWriter().writeNullableBytes(value).toByteArray());
+    return value;
+  }
+
+  /**
+   * Returns the versions committed above {@code position}, or null if unknown or more than {@code
+   * maxCount}.
+   */
+  public @Nullable List<Version> findVersionsAbove(long position, int maxCount) {
+    if (position < floorPosition) {
+      return null;
+    }
+    List<Version> versions = new ArrayList<>();
+    for (Change change : changes.reversed()) {
+      if (change.position() <= position) {
+        break;
+      }
+      if (versions.size() + change.versions().size() > maxCount) {
+        return null;
+      }
+      versions.addAll(change.versions());
+    }
+    return versions;
   }
 
   /** Scans at {@code position}, and passes every chain up to the cursor to {@code onChain}. */
@@ -166,6 +205,10 @@ public final class VersionStore {
     batch.add(createMarker.apply(evicted.getLast()));
     if (!engine.tryWrite(batch, discardedRanges)) {
       return false;
+    }
+    writes.keySet().forEach(rowCache::remove);
+    if (!discardedRanges.isEmpty()) {
+      rowCache.clear();
     }
     evicted.forEach(_ -> removeOldestChange());
     return true;

@@ -63,6 +63,7 @@ public final class BenchCluster {
               process.residentBytes(),
               process.heapAfterGcBytes(),
               process.cpuNanos(),
+              counters.getOrDefault("router_reads_cached_total", 0L),
               counters.getOrDefault("router_reads_local_replica_total", 0L),
               counters.getOrDefault("router_reads_remote_replica_total", 0L),
               counters.getOrDefault("router_reads_primary_total", 0L)));

@@ -22,8 +22,10 @@ public record ClusterSettings(
     boolean allowFaults,
     Duration linkRoundTrip,
     int nodeCacheMebibytes,
+    int routerCacheMebibytes,
     int routerThreadCount,
     boolean readLog) {
+  public static final int DEFAULT_ROUTER_CACHE_MEBIBYTES = 256;
   public static final String DEFAULT_SECRETS_DIRECTORY = "secrets";
   public static final int DEFAULT_NODE_CACHE_MEBIBYTES = 256;
 
@@ -45,6 +47,7 @@ public record ClusterSettings(
         allowFaults,
         linkRoundTrip,
         nodeCacheMebibytes,
+        DEFAULT_ROUTER_CACHE_MEBIBYTES,
         routerThreadCount,
         false);
   }
@@ -60,6 +63,7 @@ public record ClusterSettings(
         allowFaults,
         roundTrip,
         nodeCacheMebibytes,
+        routerCacheMebibytes,
         routerThreadCount,
         readLog);
   }

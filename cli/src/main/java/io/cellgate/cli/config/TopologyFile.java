@@ -65,6 +65,7 @@ public final class TopologyFile {
             .put("allow_faults", settings.allowFaults())
             .put("link_rtt", Durations.format(settings.linkRoundTrip()))
             .put("node_cache_mib", settings.nodeCacheMebibytes())
+            .put("router_cache_mib", settings.routerCacheMebibytes())
             .put("router_threads", settings.routerThreadCount())
             .put("read_log", settings.readLog());
     StringBuilder text = new StringBuilder("{\n");
@@ -111,6 +112,8 @@ public final class TopologyFile {
             fields.readValue("link_rtt", Duration.ZERO, Durations::parse),
             fields.readInteger(
                 "node_cache_mib", ClusterSettings.DEFAULT_NODE_CACHE_MEBIBYTES, 1, 1 << 20),
+            fields.readInteger(
+                "router_cache_mib", ClusterSettings.DEFAULT_ROUTER_CACHE_MEBIBYTES, 0, 1 << 16),
             fields.readInteger("router_threads", 0, 0, 256),
             fields.readBoolean("read_log", false));
     fields.rejectUnknownFields();

@@ -6,6 +6,7 @@ import io.cellgate.cli.config.ClusterConfig;
 import io.cellgate.cli.config.ProcessConfig;
 import io.cellgate.router.cluster.ClusterClient;
 import io.cellgate.router.cluster.ClusterMonitor;
+import io.cellgate.router.cluster.ReadCacheOptions;
 import io.cellgate.router.session.SessionLimits;
 import io.cellgate.router.session.SqlLoop;
 import io.cellgate.router.session.SqlServer;
@@ -52,6 +53,12 @@ public final class RouterProcess {
             "sql",
             threadCount > 0 ? threadCount : Runtime.getRuntime().availableProcessors(),
             ProcessContext::haltProcess);
+    long cacheBytes =
+        Math.min(
+            (long) config.getSettings().routerCacheMebibytes() << 20,
+            Runtime.getRuntime().maxMemory() / 4);
+    ReadCacheOptions cacheOptions =
+        ReadCacheOptions.ofCapacity(cacheBytes / loops.getLoops().size());
     List<SqlLoop> sqlLoops = new ArrayList<>();
     for (NettyEventLoop loop : loops.getLoops()) {
       NettyNetwork network = new NettyNetwork(loop, context.membership());
@@ -60,7 +67,7 @@ public final class RouterProcess {
           new SqlLoop(
               loop.getExecutor(),
               loop,
-              loop.callAndWait(() -> new ClusterClient(monitor, loop, network))));
+              loop.callAndWait(() -> new ClusterClient(monitor, loop, network, cacheOptions))));
     }
     Supervisor supervisor =
         new Supervisor(

@@ -13,6 +13,11 @@ public record ByteKey(byte[] bytes) {
 
   @Override
   public int hashCode() {
+    return computeHash(bytes);
+  }
+
+  /** Returns a hash that is the same in every process. */
+  public static int computeHash(byte[] bytes) {
     // Arrays.hashCode multiplies by 31, so big-endian integer keys collide in large groups.
     CRC32C checksum = new CRC32C();
     checksum.update(bytes, 0, bytes.length);

@@ -139,7 +139,7 @@ final class BatchRun {
 
   private void complete(TransactionView view, Reply result) {
     TransactionId commitId = request.commitId();
-    if (result instanceof Reply.Rows(Page page)) {
+    if (result instanceof Reply.Rows(Page page, _)) {
       view.keepWrites(request.batch());
       if (commitId != null && page.continuation() == null && transaction.hasWrites()) {
         // The entry's own commit proves that this copy was still primary.
@@ -157,7 +157,7 @@ final class BatchRun {
     stop();
     Reply reply = describe(result);
     if (commitId != null
-        && result instanceof Reply.Rows(Page page)
+        && result instanceof Reply.Rows(Page page, _)
         && page.continuation() == null) {
       term.close(transaction);
     }

@@ -1,23 +1,47 @@
 package io.cellgate.node.read;
 
+import io.cellgate.core.codec.ByteKey;
 import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.shard.KeyValueReader;
 import io.cellgate.node.state.ShardState;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Reads at the cut {@code position}, and suspends on a key that is in doubt at or below it. */
-record CutReader(ShardState state, long position) implements KeyValueReader {
+/** Reads at one cut, and suspends on a key that is in doubt at or below it. */
+final class CutReader implements KeyValueReader {
+  /** Enough for a table guard, a unique index entry and a few rows. */
+  private static final int MAX_RECORDED_KEYS = 6;
+
+  private final ShardState state;
+  private final long position;
+  private final int[] keyHashes = new int[MAX_RECORDED_KEYS];
+  private int keyCount;
+
+  CutReader(ShardState state, long position) {
+    this.state = state;
+    this.position = position;
+  }
+
+  /** Returns the hashes of all keys read, or none if there were many or a range was scanned. */
+  int[] getKeyHashes() {
+    return Arrays.copyOf(keyHashes, keyCount <= MAX_RECORDED_KEYS ? keyCount : 0);
+  }
+
   @Override
   public byte @Nullable [] get(byte[] key) {
     if (position > state.getResolvedPosition()) {
       state.getInDoubt().check(key, position);
+    }
+    if (++keyCount <= MAX_RECORDED_KEYS) {
+      keyHashes[keyCount - 1] = ByteKey.computeHash(key);
     }
     return state.getVersions().get(key, position);
   }
 
   @Override
   public Cursor scan(KeyRange range, boolean descending) {
+    keyCount = MAX_RECORDED_KEYS + 1;
     Cursor cursor = state.getVersions().scan(range, descending, position, _ -> {});
     return position > state.getResolvedPosition()
         ? state.getInDoubt().guard(cursor, range, descending, position)

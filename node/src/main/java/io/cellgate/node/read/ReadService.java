@@ -2,6 +2,7 @@ package io.cellgate.node.read;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.cellgate.core.codec.ByteKey;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.shard.Cluster;
@@ -14,11 +15,14 @@ import io.cellgate.node.state.FreshnessProofs;
 import io.cellgate.node.state.ShardState;
 import io.cellgate.node.state.Suspension;
 import io.cellgate.storage.FrozenView;
+import io.cellgate.storage.Version;
+import io.cellgate.transport.protocol.KeyChange;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.Request.Pin;
 import java.util.Comparator;
 import java.util.Iterator;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.LongAdder;
@@ -42,6 +46,8 @@ public final class ReadService {
 
   /** Added to a refused cut's floor, which keeps rising while the router retries. */
   private static final long RETRY_HEADROOM_NANOS = MILLISECONDS.toNanos(250);
+
+  private static final int MAX_LISTED_CHANGES = 8192;
 
   /** A pinned request. While it waits it holds no thread, only entries in the two sets. */
   private static final class PendingRead {
@@ -211,15 +217,17 @@ public final class ReadService {
     long position = request.pin().position();
     switch (request) {
       case Request.Read read -> {
-        Reply reply = runProgram(read.work(), new CutReader(state, position));
-        if (reply instanceof Reply.Rows(Page page)
-            && page.continuation() != null
-            && read.pin().maxStalenessNanos() != Pin.UNCHECKED) {
+        CutReader reader = new CutReader(state, position);
+        Reply reply = runProgram(read.work(), reader);
+        if (reply instanceof Reply.Rows(Page page, _) && page.continuation() == null) {
+          reply = new Reply.Rows(page, reader.getKeyHashes());
+        } else if (reply instanceof Reply.Rows && read.pin().maxStalenessNanos() != Pin.UNCHECKED) {
           // Such a transaction may have been acknowledged long ago, yet resolve above this cut.
           requireResolvedThrough(floor);
         }
         sendRows(call, reply);
       }
+      case Request.GetChanges changes -> call.reply(listChanges(changes.knownPosition(), floor));
       case Request.GetLogIndex _ ->
           call.reply(new Reply.Reached(state.getVersions().findLogIndex(position)));
       case Request.Freeze freeze -> {
@@ -233,6 +241,24 @@ public final class ReadService {
         }
       }
     }
+  }
+
+  private Reply listChanges(long knownPosition, long floor) {
+    long end = state.getResolvedPosition();
+    List<Version> versions =
+        state.getVersions().findVersionsAbove(knownPosition, MAX_LISTED_CHANGES);
+    if (versions == null) {
+      return new Reply.Changes(end, end, floor, List.of());
+    }
+    return new Reply.Changes(
+        knownPosition,
+        end,
+        floor,
+        versions.stream()
+            .filter(version -> version.commitPosition() <= end)
+            .map(version ->
+                new KeyChange(ByteKey.computeHash(version.write().key()), version.commitPosition()))
+            .toList());
   }
 
   private void requireResolvedThrough(long position) {

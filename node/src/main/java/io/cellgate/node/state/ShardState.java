@@ -30,6 +30,7 @@ public final class ShardState {
   public record Prepared(Command.Prepare command, Intent intent) {}
 
   private final Engine engine;
+  private final long rowCacheBytes;
   private final IntentIndex inDoubt = new IntentIndex();
 
   /** In ascending position. */
@@ -41,7 +42,8 @@ public final class ShardState {
   private EntryId applied;
   private long closurePosition;
 
-  public ShardState(Engine engine) {
+  public ShardState(Engine engine, long rowCacheBytes) {
+    this.rowCacheBytes = rowCacheBytes;
     this.engine = engine;
     load();
   }
@@ -52,7 +54,7 @@ public final class ShardState {
     prepared.clear();
     proofs.clearApplied();
     applied = readStoredEntry(engine);
-    versions = new VersionStore(engine, applied.index(), applied.position());
+    versions = new VersionStore(engine, applied.index(), applied.position(), rowCacheBytes);
     outcomes = new OutcomeTable(engine, applied.position());
     proofs.recordWrite(applied.position());
     NavigableMap<Long, Command.Prepare> stored = new TreeMap<>();

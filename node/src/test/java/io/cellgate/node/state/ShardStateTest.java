@@ -24,7 +24,7 @@ class ShardStateTest {
           List.of(0, 1));
 
   private final MemoryEngine engine = new MemoryEngine();
-  private ShardState state = new ShardState(engine);
+  private ShardState state = new ShardState(engine, 0);
 
   @Test
   void prepareBlocksOnlyItsKeysAtOrAboveItsPosition() {
@@ -80,6 +80,6 @@ class ShardStateTest {
 
   private void restart() {
     state.evictThrough(Long.MAX_VALUE);
-    state = new ShardState(engine);
+    state = new ShardState(engine, 0);
   }
 }

@@ -5,6 +5,7 @@ import java.util.concurrent.atomic.LongAdder;
 
 /** The counters of a router's requests to shards. Reads are counted per shard and page. */
 record ClientMetrics(
+    LongAdder cachedReads,
     LongAdder localReplicaReads,
     LongAdder remoteReplicaReads,
     LongAdder primaryReads,
@@ -13,6 +14,7 @@ record ClientMetrics(
     LongAdder crossShardCommits) {
   static ClientMetrics register(Counters counters) {
     return new ClientMetrics(
+        counters.getCounter("router_reads_cached_total"),
         counters.getCounter("router_reads_local_replica_total"),
         counters.getCounter("router_reads_remote_replica_total"),
         counters.getCounter("router_reads_primary_total"),

@@ -40,15 +40,18 @@ public final class ClusterClient implements Cluster {
   private final List<ShardLinks> shards;
   private final RetryBudget retryBudget = new RetryBudget();
   private final SlowCallDetector slowCalls;
+  private final ReadCache readCache;
   private final ClientMetrics metrics;
 
-  public ClusterClient(ClusterMonitor monitor, EventLoop loop, Network network) {
+  public ClusterClient(
+      ClusterMonitor monitor, EventLoop loop, Network network, ReadCacheOptions cacheOptions) {
     this.monitor = monitor;
     this.loop = loop;
     this.shards =
         IntStream.range(0, monitor.getTopology().getShardCount())
             .mapToObj(shard -> new ShardLinks(shard, monitor, loop, network, this::onNotification))
             .toList();
+    this.readCache = new ReadCache(this, shards.size(), cacheOptions);
     this.slowCalls = new SlowCallDetector(loop);
     this.metrics = ClientMetrics.register(monitor.getCounters());
   }
@@ -172,6 +175,10 @@ public final class ClusterClient implements Cluster {
 
   EventLoop getLoop() {
     return loop;
+  }
+
+  ReadCache getReadCache() {
+    return readCache;
   }
 
   RetryBudget getRetryBudget() {

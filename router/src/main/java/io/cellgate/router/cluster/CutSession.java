@@ -161,9 +161,25 @@ final class CutSession implements ShardSession {
   }
 
   private void send(ShardRequest request, CopyCall.Target target, Consumer<Reply> callback) {
+    boolean cacheable =
+        request.continuation() == null
+            && !longSnapshot
+            && maxStalenessNanos == Cluster.MAX_STALENESS_NANOS;
+    Page cached = cacheable ? client.getReadCache().find(request, target.position()) : null;
+    if (cached != null) {
+      client.getMetrics().cachedReads().increment();
+      if (readListener != null) {
+        readListener.onRead(request.shard(), "cache", target.position());
+      }
+      callback.accept(new Reply.Rows(cached));
+      return;
+    }
     CopyCall.Listener listener =
         (reply, copyIndex) -> {
-          if (reply instanceof Reply.Rows) {
+          if (reply instanceof Reply.Rows rows) {
+            if (cacheable) {
+              client.getReadCache().add(request, target.position(), rows);
+            }
             client.recordRead(request.shard(), copyIndex);
             if (readListener != null) {
               readListener.onRead(

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cellgate.node.NodeLimits;
 import io.cellgate.replication.ReplicationOptions;
+import io.cellgate.router.cluster.ReadCacheOptions;
 import io.cellgate.simulation.runtime.NetworkOptions;
 import java.util.random.RandomGenerator;
 
@@ -20,7 +21,8 @@ public record ClusterConfig(
     long diskLatencyNanos,
     NetworkOptions network,
     ReplicationOptions replication,
-    NodeLimits nodeLimits) {
+    NodeLimits nodeLimits,
+    ReadCacheOptions readCache) {
   private static final long HEAP_BYTES = 256 << 20;
 
   /** Returns the production limits, a 40 ms round trip between sites, and exact clocks. */
@@ -32,7 +34,8 @@ public record ClusterConfig(
         MILLISECONDS.toNanos(1),
         new NetworkOptions(MILLISECONDS.toNanos(20), 200_000, 1 << 20),
         ReplicationOptions.DEFAULT,
-        NodeLimits.createDefault(HEAP_BYTES));
+        NodeLimits.createDefault(HEAP_BYTES),
+        ReadCacheOptions.ofCapacity(1 << 20));
   }
 
   /**
@@ -67,7 +70,9 @@ public record ClusterConfig(
             choose(random, 4, 64),
             chooseMillis(random, 300, 2000, 20_000),
             chooseMillis(random, 30, 700, 700),
-            shortLog ? MILLISECONDS.toNanos(300) : chooseMillis(random, 2000, 60_000)));
+            shortLog ? MILLISECONDS.toNanos(300) : chooseMillis(random, 2000, 60_000)),
+        new ReadCacheOptions(
+            choose(random, 0, 4 << 10, 1 << 20, 1 << 20), choose(random, 1, 1, 16)));
   }
 
   public ClusterConfig withLimits(ReplicationOptions newReplication, NodeLimits newNodeLimits) {
@@ -78,7 +83,8 @@ public record ClusterConfig(
         diskLatencyNanos,
         network,
         newReplication,
-        newNodeLimits);
+        newNodeLimits,
+        readCache);
   }
 
   private static long chooseMillis(RandomGenerator random, int... millis) {

@@ -61,7 +61,7 @@ public final class ReplicaConvergence {
 
   private void handleReply(SimulatedNode copy, Reply reply) {
     pendingCount--;
-    if (!(reply instanceof Reply.Rows(Page page))) {
+    if (!(reply instanceof Reply.Rows(Page page, _))) {
       unreadCopies.put(copy, reply.toString());
       return;
     }

@@ -63,7 +63,9 @@ public final class SimulatedRouter extends Member {
             cluster.getTopology(), spec, process, network, clock, cluster.getCounters());
     program =
         new Program(
-            new Gateway(process, new ClusterClient(monitor, process, network)),
+            new Gateway(
+                process,
+                new ClusterClient(monitor, process, network, cluster.getConfig().readCache())),
             monitor,
             network,
             clock);

@@ -6,13 +6,21 @@ import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.error.ErrorCode;
 import io.cellgate.core.shard.Page;
 import io.cellgate.transport.Message;
+import java.util.Arrays;
+import java.util.List;
 
 /** The answer to a {@link Request}. On the wire it follows the request id and the node's clock. */
 public sealed interface Reply extends Message {
   static Reply readFrom(ByteReader reader) {
     int tag = reader.readByte();
     return switch (tag) {
-      case Rows.TAG -> new Rows(Page.readFrom(reader));
+      case Rows.TAG -> Rows.readFields(reader);
+      case Changes.TAG ->
+          new Changes(
+              reader.readLong(),
+              reader.readLong(),
+              reader.readLong(),
+              reader.readList(KeyChange::readFrom));
       case Reached.TAG -> new Reached(reader.readVarLong());
       case TooOld.TAG -> new TooOld(reader.readLong());
       case Failed.TAG -> new Failed(DatabaseException.readFrom(reader));
@@ -29,13 +37,53 @@ public sealed interface Reply extends Message {
     };
   }
 
-  /** A program's result. */
-  record Rows(Page page) implements Reply {
+  /**
+   * A program's result.
+   *
+   * @param keyHashes if not empty, the result is complete and depends on no other keys
+   */
+  record Rows(Page page, int[] keyHashes) implements Reply {
     static final int TAG = 1;
+
+    public Rows(Page page) {
+      this(page, new int[0]);
+    }
 
     @Override
     public void writeTo(ByteWriter writer) {
       page.writeTo(writer.writeByte(TAG));
+      writer.writeByte(keyHashes.length);
+      for (int keyHash : keyHashes) {
+        writer.writeInt(keyHash);
+      }
+    }
+
+    private static Rows readFields(ByteReader reader) {
+      Rows rows = new Rows(Page.readFrom(reader), new int[reader.readByte()]);
+      Arrays.setAll(rows.keyHashes, _ -> reader.readInt());
+      return rows;
+    }
+  }
+
+  /**
+   * All writes committed above {@code start} and at or below {@code end}, where nothing is in
+   * doubt.
+   *
+   * @param start the requested position, or {@code end} if the copy cannot list that many changes
+   * @param freshnessFloor the lowest cut that meets the request's staleness bound
+   */
+  record Changes(long start, long end, long freshnessFloor, List<KeyChange> changes)
+      implements Reply {
+    static final int TAG = 32;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer
+          .writeByte(TAG)
+          .writeLong(start)
+          .writeLong(end)
+          .writeLong(freshnessFloor)
+          .writeList(changes, KeyChange::writeTo);
     }
   }
 

@@ -20,6 +20,7 @@ public sealed interface Request extends Message {
       case Freeze.TAG -> new Freeze(Pin.readFrom(reader), reader.readLong(), reader.readVarLong());
       case RenewFrozen.TAG -> new RenewFrozen(reader.readLong(), reader.readVarLong());
       case GetLogIndex.TAG -> new GetLogIndex(Pin.readFrom(reader));
+      case GetChanges.TAG -> new GetChanges(Pin.readFrom(reader), reader.readLong());
       case Execute.TAG -> Execute.readFields(reader);
       case Commit.TAG ->
           new Commit(
@@ -107,6 +108,17 @@ public sealed interface Request extends Message {
     @Override
     public void writeTo(ByteWriter writer) {
       pin.writeTo(writer.writeByte(TAG));
+    }
+  }
+
+  /** Asks what changed above {@code knownPosition}. Answered by {@link Reply.Changes}. */
+  record GetChanges(Pin pin, long knownPosition) implements Pinned {
+    static final int TAG = 32;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      pin.writeTo(writer.writeByte(TAG));
+      writer.writeLong(knownPosition);
     }
   }
 

@@ -26,6 +26,7 @@ public record Summary(
   public record Server(
       double busyCoreCount,
       double readsPerCpuSecond,
+      double cachedShare,
       double localReplicaShare,
       double remoteReplicaShare,
       double primaryShare) {}
@@ -62,12 +63,14 @@ public record Summary(
     double shardReadCount =
         Math.max(
             1.0,
-            (double) usage.localReplicaReadCount()
+            (double) usage.cachedReadCount()
+                + usage.localReplicaReadCount()
                 + usage.remoteReplicaReadCount()
                 + usage.primaryReadCount());
     return new Server(
         busyCoreCount,
         readsPerSecond / busyCoreCount,
+        usage.cachedReadCount() / shardReadCount,
         usage.localReplicaReadCount() / shardReadCount,
         usage.remoteReplicaReadCount() / shardReadCount,
         usage.primaryReadCount() / shardReadCount);

@@ -72,7 +72,8 @@ public final class TextReport {
         "%nServer CPU: %.2f cores, %,.0f reads per CPU second",
         server.busyCoreCount(), server.readsPerCpuSecond());
     addLine(
-        "Shard reads: %.2f%% on a replica in the caller's site, %.2f%% in another site, %.2f%% on a primary",
+        "Shard reads: %.2f%% from the router's cache, %.2f%% on a replica in the caller's site, %.2f%% in another site, %.2f%% on a primary",
+        100 * server.cachedShare(),
         100 * server.localReplicaShare(),
         100 * server.remoteReplicaShare(),
         100 * server.primaryShare());

@@ -64,12 +64,12 @@ class ReportTest {
     sampler.addSample(10, Map.of("first", createUsage(108), "restarted", createUsage(1)));
 
     assertThat(Summary.compute(createResult(0)).server())
-        .isEqualTo(new Summary.Server(1.2, 100, 0.75, 0.25, 0));
+        .isEqualTo(new Summary.Server(1.2, 100, 0, 0.75, 0.25, 0));
     assertThat(sampler.getSamples().getLast().usage().residentBytes()).isEqualTo(2000);
   }
 
   private static ServerUsage createUsage(long cpuSeconds) {
-    return new ServerUsage(1000, 0, SECONDS.toNanos(cpuSeconds), 3 * cpuSeconds, cpuSeconds, 0);
+    return new ServerUsage(1000, 0, SECONDS.toNanos(cpuSeconds), 0, 3 * cpuSeconds, cpuSeconds, 0);
   }
 
   private void recordSuccesses(Interval.Key key, int count, int latencyMillis) {

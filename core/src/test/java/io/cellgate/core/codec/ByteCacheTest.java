@@ -1,0 +1,51 @@
+package io.cellgate.core.codec;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ByteCacheTest {
+  @Test
+  void neverReturnsAnythingButTheLatestValue() {
+    Random random = new Random(1);
+    ByteCache cache = new ByteCache(16 << 10);
+    Map<Integer, byte[]> latestValues = new HashMap<>();
+    int hitCount = 0;
+    for (int step = 0; step < 200_000; step++) {
+      int key = random.nextInt(600);
+      int action = random.nextInt(10_000);
+      if (action == 0) {
+        cache.clear();
+        latestValues.clear();
+      } else if (action < 500) {
+        cache.remove(encode(key));
+        latestValues.remove(key);
+      } else if (action < 4000) {
+        byte[] value = new byte[action < 520 ? 4000 : random.nextInt(60)];
+        random.nextBytes(value);
+        cache.put(encode(key), value);
+        latestValues.put(key, value);
+      } else if (cache.find(encode(key)) instanceof ByteReader found) {
+        assertThat(found.readRaw(found.getRemaining())).isEqualTo(latestValues.get(key));
+        hitCount++;
+      }
+    }
+    assertThat(hitCount).isGreaterThan(30_000);
+  }
+
+  @Test
+  void keepsNearlyAllRecordsThatFit() {
+    ByteCache cache = new ByteCache(8 << 20);
+    IntStream.range(0, 100_000).forEach(key -> cache.put(encode(key), new byte[40]));
+    assertThat(IntStream.range(0, 100_000).filter(key -> cache.find(encode(key)) != null).count())
+        .isGreaterThan(98_000);
+  }
+
+  private static byte[] encode(int key) {
+    return new ByteWriter().writeInt(key).toByteArray();
+  }
+}
