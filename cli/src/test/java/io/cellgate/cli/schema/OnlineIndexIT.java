@@ -1,7 +1,7 @@
 package io.cellgate.cli.schema;
 
-import static io.cellgate.cli.schema.Queries.execute;
-import static io.cellgate.cli.schema.Queries.queryRows;
+import static io.cellgate.cli.harness.Queries.execute;
+import static io.cellgate.cli.harness.Queries.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 

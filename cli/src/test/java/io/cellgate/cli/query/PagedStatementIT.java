@@ -1,7 +1,7 @@
-package io.cellgate.cli.schema;
+package io.cellgate.cli.query;
 
-import static io.cellgate.cli.schema.Queries.execute;
-import static io.cellgate.cli.schema.Queries.queryRows;
+import static io.cellgate.cli.harness.Queries.execute;
+import static io.cellgate.cli.harness.Queries.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.cli.harness.TestCluster;

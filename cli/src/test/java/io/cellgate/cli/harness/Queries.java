@@ -1,4 +1,4 @@
-package io.cellgate.cli.schema;
+package io.cellgate.cli.harness;
 
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -7,11 +7,11 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 
-/** JDBC steps that the schema tests share. */
-final class Queries {
+/** JDBC steps that tests share. */
+public final class Queries {
   private Queries() {}
 
-  static void execute(Connection connection, String... statements) throws SQLException {
+  public static void execute(Connection connection, String... statements) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       for (String sql : statements) {
         statement.execute(sql);
@@ -20,7 +20,8 @@ final class Queries {
   }
 
   /** Returns each row as the values of {@code columnLabels}, or of all columns, between spaces. */
-  static List<String> readRows(ResultSet resultSet, String... columnLabels) throws SQLException {
+  public static List<String> readRows(ResultSet resultSet, String... columnLabels)
+      throws SQLException {
     try (resultSet) {
       List<String> rows = new ArrayList<>();
       int columnCount =
@@ -39,7 +40,7 @@ final class Queries {
     }
   }
 
-  static List<String> queryRows(Connection connection, String sql, String... columnLabels)
+  public static List<String> queryRows(Connection connection, String sql, String... columnLabels)
       throws SQLException {
     try (Statement statement = connection.createStatement()) {
       return readRows(statement.executeQuery(sql), columnLabels);
