@@ -56,7 +56,9 @@ public final class FaultInjector {
   private void startFault() {
     FaultKind kind = enabledKinds.get(random.nextInt(enabledKinds.size()));
     // Durations fall on both sides of the lease, the silence timeout and the staleness bound.
-    long durationNanos = random.nextLong(1, MILLISECONDS.toNanos(300L << random.nextInt(6)));
+    long durationNanos =
+        kind.getMinDurationNanos()
+            + random.nextLong(1, MILLISECONDS.toNanos(300L << random.nextInt(6)));
     scheduler.trace("fault " + kind + " for " + Scheduler.formatTime(durationNanos));
     cluster.getCounters().getCounter(kind.getCounterName()).increment();
     Cancellable fault = faults.start(kind, durationNanos);

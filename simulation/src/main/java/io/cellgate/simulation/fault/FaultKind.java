@@ -1,5 +1,7 @@
 package io.cellgate.simulation.fault;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.util.Locale;
 
 /** What a {@link FaultInjector} can do. Each run enables a random subset. */
@@ -29,10 +31,16 @@ public enum FaultKind {
   CORRUPT_LOG,
   /** Two copies fall behind, and then share a partition with a third that has lost its disk. */
   DISK_LOSS_IN_QUORUM,
+  /** A router hears old reports, so it keeps using a primary that was paused and replaced. */
+  DEPOSED_PRIMARY,
   PRIMARY_TRANSFER,
   RESOLVE_DELAY,
   /** A router or a primary dies, pauses or is cut off just after it sends a commit message. */
   COMMIT_STEP;
+
+  long getMinDurationNanos() {
+    return this == DEPOSED_PRIMARY ? SECONDS.toNanos(4) : 0;
+  }
 
   public String getCounterName() {
     return "simulation_fault_" + name().toLowerCase(Locale.ROOT);

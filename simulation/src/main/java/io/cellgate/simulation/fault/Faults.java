@@ -1,6 +1,7 @@
 package io.cellgate.simulation.fault;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.simulation.cluster.Member;
@@ -64,6 +65,7 @@ final class Faults {
       case CORRUPT_LOG ->
           applyToEach(targets.drawCopies(1), node -> loseData(node, node::corruptLog));
       case DISK_LOSS_IN_QUORUM -> loseDiskInQuorum(durationNanos);
+      case DEPOSED_PRIMARY -> deposeUnnoticed();
       case PRIMARY_TRANSFER -> applyToEach(List.of(targets.drawPrimary()), this::transferPrimary);
       case RESOLVE_DELAY -> delayResolves(targets.drawElement(cluster.getRouters()));
       case COMMIT_STEP -> strikeAtCommitStep(durationNanos);
@@ -216,6 +218,34 @@ final class Faults {
       secondPhase.cancel();
       partition[0].cancel();
     };
+  }
+
+  private Cancellable deposeUnnoticed() {
+    Machine router = targets.drawElement(cluster.getRouters()).getMachine();
+    long delayNanos = MILLISECONDS.toNanos(1800);
+    List<Cancellable> repairs = new ArrayList<>();
+    repairs.add(network.delay((_, receiver) -> receiver.equals(router), delayNanos));
+    repairs.add(
+        scheduler.schedule(
+            delayNanos,
+            () -> {
+              SimulatedNode primary = targets.drawPrimary();
+              // Entries far above the router's clock leave the lease as the only check that can
+              // refuse.
+              primary.advanceClock(random.nextBoolean() ? SECONDS.toNanos(3) : 0);
+              repairs.add(
+                  scheduler.schedule(
+                      MILLISECONDS.toNanos(random.nextLong(250)),
+                      () -> {
+                        repairs.add(partitionNodes(List.of(primary)));
+                        Cancellable pause = primary.pause();
+                        repairs.add(pause);
+                        repairs.add(
+                            scheduler.schedule(
+                                MILLISECONDS.toNanos(random.nextLong(1300, 1800)), pause::cancel));
+                      }));
+            }));
+    return () -> repairs.forEach(Cancellable::cancel);
   }
 
   private Cancellable transferPrimary(SimulatedNode node) {

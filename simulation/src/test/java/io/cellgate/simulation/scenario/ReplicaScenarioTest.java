@@ -1,16 +1,18 @@
 package io.cellgate.simulation.scenario;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.node.NodeStatus;
 import io.cellgate.simulation.cluster.Member;
 import io.cellgate.simulation.cluster.SimulatedCluster;
 import io.cellgate.simulation.cluster.SimulatedNode;
 import io.cellgate.simulation.cluster.SimulatedNode.DataDirectory;
-import io.cellgate.simulation.runtime.Machine;
+import io.cellgate.simulation.workload.ListProgram;
 import io.cellgate.simulation.workload.Operation.Kind;
 import io.cellgate.simulation.workload.Row;
 import io.cellgate.simulation.workload.SessionPlan;
@@ -19,6 +21,7 @@ import io.cellgate.simulation.workload.SessionRecord;
 import io.cellgate.simulation.workload.Statement;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
+import io.cellgate.transport.protocol.TransactionId;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -194,18 +197,25 @@ final class ReplicaScenarioTest extends Scenario {
 
   @Test
   void deposedPrimaryAnswersNoPrimaryRead() {
-    isolateFromPeers(getCopy(0, 0));
-    Machine router = getRouter("a").getMachine();
-    addFault(
-        cluster
-            .getNetwork()
-            .partition((sender, receiver) ->
-                receiver.equals(router) && !sender.equals(getCopy(0, 0).getMachine())));
-    for (int round = 0; round < 100; round++) {
-      start("a", planRead(Mode.ROLLBACK, X));
-      start("b", planWrite(X));
-      runForMillis(20);
-    }
-    assertThat(cluster.findPrimary(0)).isNotEqualTo(getCopy(0, 0));
+    SimulatedNode oldPrimary = getCopy(0, 0);
+    long snapshot = oldPrimary.findStatus().closedPosition();
+    isolateFromPeers(oldPrimary);
+    Cancellable pause = oldPrimary.pause();
+    runUntilSuccessful("b", planWrite(X));
+    // It reads the request from its socket before any timer tells it to step down.
+    scheduler.schedule(MILLISECONDS.toNanos(100), pause::cancel);
+    Request read =
+        new Request.Execute(
+            new TransactionId(snapshot, 1),
+            true,
+            0,
+            Integer.MAX_VALUE,
+            snapshot,
+            true,
+            SECONDS.toNanos(1),
+            null,
+            ListProgram.createFullScan(0, Integer.MAX_VALUE));
+
+    assertThat(callDirectly(oldPrimary, read)).isInstanceOf(Reply.Unavailable.class);
   }
 }
