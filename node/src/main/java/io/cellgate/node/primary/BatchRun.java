@@ -200,7 +200,7 @@ final class BatchRun {
     return new Reply.Executed(
         result,
         transaction.snapshot,
-        !transaction.reads.isEmpty(),
+        !transaction.reads.isEmpty() || transaction.hasLockedReads,
         !transaction.owner.keys.isEmpty() || transaction.hasWrites(),
         transaction.hasWrites());
   }

@@ -191,6 +191,24 @@ final class CommitScenarioTest extends Scenario {
   }
 
   @Test
+  void transactionThatLostALockDoesNotSeeHalfOfTheNextWriter() {
+    SessionRecord reader =
+        start(
+            "b",
+            SessionPlan.create(
+                Mode.COMMIT,
+                Statement.create(Kind.LOCK, X),
+                Statement.create(Kind.LOCK, Y).withDelay(SECONDS.toNanos(4))));
+    runForMillis(500);
+    getCopy(0, 0).losePower();
+    runUntilSuccessful("c", planWrite(X, Y));
+    runForMillis(5000);
+
+    assertFailedWith(reader, ClusterError.CONFLICT);
+    assertThat(reader.getObservations()).allMatch(read -> read.writeIds().length == 0);
+  }
+
+  @Test
   void deadlockAcrossShardsAbortsOneTransactionPromptly() {
     long delayNanos = MILLISECONDS.toNanos(200);
     SessionRecord first =
