@@ -3,6 +3,7 @@ package io.cellgate.cli.bench;
 import io.cellgate.cli.admin.ClusterStatus;
 import io.cellgate.cli.admin.ProcessStatus;
 import io.cellgate.cli.config.ClusterConfig;
+import io.cellgate.cli.config.Secrets;
 import io.cellgate.workload.bench.BenchmarkOptions;
 import io.cellgate.workload.client.ConnectionFactory;
 import io.cellgate.workload.client.JdbcDriver;
@@ -28,6 +29,12 @@ public final class BenchCluster {
     Map<String, String> properties = new HashMap<>(driverProperties);
     properties.putIfAbsent("user", "root");
     properties.computeIfAbsent("password", _ -> config.getRootPassword());
+    if (config.getSettings().tls() && driver == JdbcDriver.MARIADB) {
+      properties.putIfAbsent("sslMode", "verify-full");
+      properties.putIfAbsent(
+          "serverSslCert",
+          config.getSecrets().getCertificateFile(Secrets.AUTHORITY_NAME).toString());
+    }
     return new Target(
         new ConnectionFactory(driver, properties),
         config.getRouters().stream()
