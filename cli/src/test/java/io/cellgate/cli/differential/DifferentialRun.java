@@ -131,10 +131,12 @@ final class DifferentialRun {
 
   /**
    * MariaDB has other names for MySQL 8's collations. Its index lookups round their operands (k =
-   * -0.5 finds k = -1), so a neutral XOR makes it evaluate conditions row by row.
+   * -0.5 finds k = -1), so a neutral XOR makes it evaluate conditions row by row. COALESCE keeps
+   * MIN and MAX off indexes too, which order an ENUM by member index instead of as a string.
    */
   private static String translate(String sql) {
     return sql.replaceAll(" WHERE | OR | ON (?=a\\.)", "$0 0 XOR ")
+        .replaceAll("(MIN|MAX)\\(([\\w.]+)\\)", "$1(COALESCE($2))")
         .replace("utf8mb4_0900_ai_ci", MariaDbServer.DEFAULT_COLLATION)
         .replace("utf8mb4_0900_bin", "utf8mb4_nopad_bin");
   }

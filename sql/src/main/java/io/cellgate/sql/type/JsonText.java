@@ -39,7 +39,9 @@ public final class JsonText {
   private JsonText() {}
 
   public static String normalize(String text) {
-    return format(parse(text));
+    String normalized = format(parse(text));
+if (!UTF_8.newEncoder().canEncode(normalized)) { throw SqlError.INVALID_JSON.toException("Invalid JSON text: an escape is half of a surrogate pair"); }
+return normalized;
   }
 
   /** Parses one document, or throws error 3140. */
