@@ -49,3 +49,31 @@ the catalog generation that it was made for. DDL invalidates by generation, so n
 A prepared statement holds its text and a weak reference to the cache entry. The first version charged
 each one 16 bytes per byte of text to the memory budget, for a syntax tree that connections in fact
 share; by that estimate 10,000 connections with 20 statements each would have been refused.
+
+## What real clients needed
+
+| Symptom | Root cause | Change |
+|---|---|---|
+| MariaDB Connector/J 4.0 failed while connecting | Its start-up `SET` calls `FIND_IN_SET` | Added the function |
+| It refuses a router without TLS | Version 4 requires TLS by default | Documented `sslMode=disable`. Not tried: a self-signed certificate on every router, which would make Connector/J encrypt loopback traffic too |
+| Hibernate's `CREATE TABLE` was refused | It adds `CHECK` to enum columns for servers from 8.0.16 | Advertise 8.0.15 instead of 8.0.36 |
+| Hibernate's default id generator failed | Its sequence table has no primary key | Tables get a hidden row id |
+| Hibernate's pessimistic lock was refused | It sends `FOR UPDATE OF alias` | Accepted when `OF` names every table |
+| Hibernate with MariaDB's connector found no tables | It picks the MariaDB dialect from the driver's name. Forced to the MySQL dialect, it looked for the database name in upper case | Hibernate is tested and documented with Connector/J |
+| Connector/J threw `ArrayIndexOutOfBoundsException` for a prepared `SELECT *` after `ADD COLUMN` | The driver merges the new columns into those that it saw at prepare time | None; MariaDB's connector handles it |
+
+## Measurements
+
+A local cluster of 2 shards, on a 32-core machine whose load average was 55 to 67 from other work. The
+CPU figures are therefore upper bounds.
+
+| Measure | Result |
+|---|---|
+| Heap per connection: 10,000 PyMySQL connections, idle after one read | 2.5 KB (12.6 MB to 38.0 MB live; 14.5 MB after they closed) |
+| Router CPU per point read: sysbench, 64 connections, 100,000 rows, Zipf keys | 38 to 41 µs, text and prepared alike |
+| Where that goes (`perf`, text protocol) | 64% kernel, about half of it in two wake-up and context-switch symbols; 33% compiled Java, with no method above 1.7% |
+| Router allocation per point read | 1.3 KB prepared, 1.5 KB text |
+| Router system calls per point read with one connection, background traffic included | 2.4 `sendto`, 2.7 `recvfrom`, 3.3 `epoll_pwait2`; the node hop is one send and one receive of those |
+
+The profile shows no single cost in this layer worth removing. What remains is wake-ups, which only
+batching can reduce.

@@ -2,6 +2,7 @@ package io.cellgate.cli.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.cli.harness.Queries;
 import io.cellgate.cli.harness.TestCluster;
 import io.cellgate.cli.harness.TestCluster.Driver;
 import jakarta.persistence.Column;
@@ -23,8 +24,7 @@ import java.util.List;
 import java.util.UUID;
 import org.hibernate.SessionFactory;
 import org.hibernate.cfg.Configuration;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.api.Test;
 
 class HibernateIT {
   private static final Instant CREATED = Instant.parse("2024-02-29T01:02:03.456Z");
@@ -63,12 +63,11 @@ class HibernateIT {
 
   private final TestCluster cluster = TestCluster.getShared();
 
-  @ParameterizedTest
-  @EnumSource
-  void applicationCreatesSchemaWritesAndReadsReplicas(Driver driver) throws SQLException {
+  @Test
+  void applicationCreatesSchemaWritesAndReadsReplicas() throws SQLException {
     String database = cluster.createDatabase();
     String token;
-    try (SessionFactory factory = createFactory(driver, "a", database, "create")) {
+    try (SessionFactory factory = createFactory("a", database, "create")) {
       Long purchaseId = factory.fromTransaction(HibernateIT::persistPurchases);
       factory.inTransaction(session ->
           session.find(Purchase.class, purchaseId, LockModeType.PESSIMISTIC_WRITE).status =
@@ -78,8 +77,8 @@ class HibernateIT {
               session.doReturningWork(
                   connection -> Jdbc.queryText(connection, "SELECT @@position_token")));
     }
-    createFactory(driver, "b", database, "update").close();
-    try (SessionFactory factory = createFactory(driver, "c", database, "validate")) {
+    createFactory("b", database, "update").close();
+    try (SessionFactory factory = createFactory("c", database, "validate")) {
       factory.inTransaction(session -> verifyPurchases(session, token));
     }
   }
@@ -100,7 +99,7 @@ class HibernateIT {
 
   private static void verifyPurchases(org.hibernate.Session session, String token) {
     session.doWork(connection ->
-        Jdbc.execute(
+        Queries.execute(
             connection, "SET position_token = '" + token + "'", "SET TRANSACTION READ ONLY"));
     Buyer buyer =
         session
@@ -126,16 +125,13 @@ class HibernateIT {
     assertThat(session.doReturningWork(Jdbc::getPrimaryStatementCount)).isZero();
   }
 
-  private SessionFactory createFactory(
-      Driver driver, String site, String database, String schemaAction) {
+  private SessionFactory createFactory(String site, String database, String schemaAction) {
     return new Configuration()
         .addAnnotatedClass(Buyer.class)
         .addAnnotatedClass(Purchase.class)
-        .setProperty("hibernate.connection.url", Jdbc.getUrl(cluster, driver, site, database))
+        .setProperty("hibernate.connection.url", cluster.getJdbcUrl(Driver.MYSQL, site, database))
         .setProperty("hibernate.connection.username", "root")
         .setProperty("hibernate.connection.password", cluster.getPassword())
-        // Hibernate would choose the MariaDB dialect from the name of that driver.
-        .setProperty("hibernate.dialect", driver == Driver.MARIADB ? "MySQL" : "")
         .setProperty("hibernate.hbm2ddl.auto", schemaAction)
         .setProperty("hibernate.hbm2ddl.halt_on_error", "true")
         .buildSessionFactory();

@@ -7,8 +7,6 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.ArrayList;
-import java.util.List;
 
 /** JDBC shorthands. */
 final class Jdbc {
@@ -19,14 +17,6 @@ final class Jdbc {
       TestCluster cluster, TestCluster.Driver driver, String site, String database) {
     return cluster.getJdbcUrl(driver, site, database)
         + (driver == TestCluster.Driver.MARIADB ? "?sslMode=disable" : "");
-  }
-
-  static void execute(Connection connection, String... statements) throws SQLException {
-    try (Statement statement = connection.createStatement()) {
-      for (String text : statements) {
-        statement.execute(text);
-      }
-    }
   }
 
   /** Returns the last column of the first row. */

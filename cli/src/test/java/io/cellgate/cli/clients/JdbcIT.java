@@ -1,8 +1,7 @@
 package io.cellgate.cli.clients;
 
-import static io.cellgate.cli.clients.Jdbc.execute;
 import static io.cellgate.cli.clients.Jdbc.queryText;
-import static io.cellgate.cli.clients.Jdbc.readColumn;
+import static io.cellgate.cli.harness.Queries.execute;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,7 +9,6 @@ import com.zaxxer.hikari.HikariDataSource;
 import io.cellgate.cli.harness.TestCluster;
 import io.cellgate.cli.harness.TestCluster.Driver;
 import java.sql.Connection;
-import java.sql.DatabaseMetaData;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;

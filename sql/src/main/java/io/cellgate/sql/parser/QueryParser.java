@@ -11,6 +11,9 @@ import io.cellgate.sql.ast.TableSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Parses SELECT, INSERT, REPLACE, UPDATE and DELETE. */
@@ -72,7 +75,7 @@ final class QueryParser {
         orderBy,
         limit,
         offset,
-        parseLock(),
+        parseLock(from),
         tokens.getHints().maxExecutionMillis());
   }
 
@@ -240,11 +243,28 @@ final class QueryParser {
     return count;
   }
 
-  private Select.Lock parseLock() {
+  private static Stream<String> getTableAliases(@Nullable TableSource source) {
+    return switch (source) {
+      case null -> Stream.empty();
+      case TableSource.Table table ->
+          Stream.of(Objects.requireNonNullElse(table.alias(), table.name().name()));
+      case TableSource.Join join ->
+          Stream.concat(getTableAliases(join.left()), getTableAliases(join.right()));
+      case TableSource.Derived derived -> Stream.of(derived.alias());
+      case TableSource.Inline inline -> Stream.of(inline.alias());
+    };
+  }
+
+  private Select.Lock parseLock(@Nullable TableSource from) {
     if (tokens.accept("FOR")) {
-      return tokens.expectAny("UPDATE", "SHARE").equals("UPDATE")
-          ? Select.Lock.FOR_UPDATE
-          : Select.Lock.FOR_SHARE;
+      boolean isExclusive = tokens.expectAny("UPDATE", "SHARE").equals("UPDATE");
+      if (tokens.accept("OF")
+          && !Set.copyOf(tokens.readList(tokens::readIdentifier))
+              .equals(getTableAliases(from).collect(Collectors.toSet()))) {
+        throw SqlError.unsupported(
+            "a locking clause whose OF does not name exactly the query's tables");
+      }
+      return isExclusive ? Select.Lock.FOR_UPDATE : Select.Lock.FOR_SHARE;
     }
     return tokens.accept("LOCK", "IN", "SHARE", "MODE") ? Select.Lock.FOR_SHARE : Select.Lock.NONE;
   }

@@ -107,6 +107,7 @@ class ParserTest {
         "SELECT a FROM t GROUP BY a WITH ROLLUP",
         "SELECT a FROM t FOR UPDATE SKIP LOCKED",
         "SELECT a FROM t FOR UPDATE NOWAIT",
+        "SELECT a FROM t, u FOR UPDATE OF t",
         "SELECT a FROM t RIGHT JOIN u ON 1",
         "SELECT a FROM t NATURAL JOIN u",
         "SELECT a FROM t FULL JOIN u ON 1",
