@@ -79,7 +79,7 @@ public final class NodeDisks {
   }
 
   private static List<Path> listFiles(Path directory, String suffix) {
-    try (Stream<Path> files = Files.list(directory)) {
+    try (Stream<Path> files = Files.walk(directory)) {
       return files
           .filter(file -> file.toString().endsWith(suffix) && file.toFile().length() > 0)
           .sorted()

@@ -1,0 +1,108 @@
+package io.cellgate.cli.verify;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellgate.cli.admin.ClusterStatus;
+import io.cellgate.cli.harness.TestCluster;
+import io.cellgate.cli.harness.Waiting;
+import io.cellgate.workload.client.Statements;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+
+/** A copy with a few damaged bytes gives no wrong answer, and rebuilds from its peers. */
+class DamagedFileIT {
+  private static final String ID = "shard-0-c-0";
+  private static final int ROW_COUNT = 2000;
+
+  @Test
+  void damagedLogSegmentAndDamagedTableFileAreDetectedAndRebuilt() throws SQLException {
+    try (TestCluster cluster = TestCluster.start(1)) {
+      NodeDisks disks = new NodeDisks(cluster.getConfig());
+      List<String> rows = insertRows(cluster);
+      Waiting.waitUntil("the copy serves the rows", () -> readFromCopy(cluster, rows));
+
+      cluster.kill(ID);
+      NodeDisks.damageFile(disks.listLogSegments(ID).getFirst(), 0.3);
+      assertRebuilt(cluster, rows);
+
+      // Rows reach the engine after the history's 7 s, and a table file at the next flush.
+      Waiting.waitUntil(
+          "a table file holds rows",
+          Duration.ofMinutes(3),
+          () -> findLargestTableFile(disks).toFile().length() > 100_000);
+      cluster.kill(ID);
+      NodeDisks.damageFile(findLargestTableFile(disks), 0.3);
+      assertRebuilt(cluster, rows);
+    }
+  }
+
+  private static List<String> insertRows(TestCluster cluster) throws SQLException {
+    List<String> rows = new ArrayList<>();
+    RandomGenerator random = new SplittableRandom(1);
+    byte[] body = new byte[200];
+    for (int id = 0; id < ROW_COUNT; id++) {
+      random.nextBytes(body);
+      rows.add(formatRow(id, HexFormat.of().formatHex(body)));
+    }
+    try (Connection connection = cluster.connect("a")) {
+      Statements.execute(connection, "CREATE TABLE documents (id INT PRIMARY KEY, body TEXT)");
+      Statements.execute(connection, "INSERT INTO documents VALUES " + String.join(",", rows));
+      // A damaged last frame would be dropped as a torn write, so the rows must not be in it.
+      for (int i = 0; i < 3; i++) {
+        Statements.execute(connection, "REPLACE INTO documents VALUES " + rows.get(i));
+      }
+    }
+    return rows;
+  }
+
+  private static void assertRebuilt(TestCluster cluster, List<String> rows) {
+    cluster.startStopped();
+    List<List<String>> answers = new ArrayList<>();
+    Waiting.waitUntil(
+        "the copy finds the damage",
+        () -> {
+          answers.add(readRows(cluster));
+          return getCopy(cluster).process().counters().get("node_rebuilds_total") == 1;
+        });
+    assertThat(answers).allMatch(rows::equals);
+    Waiting.waitUntil("the rebuilt copy serves the rows", () -> readFromCopy(cluster, rows));
+  }
+
+  /** Site c has no other copy, so its router prefers this one. */
+  private static boolean readFromCopy(TestCluster cluster, List<String> rows) throws SQLException {
+    long readCount = getCopy(cluster).readsServed();
+    return readRows(cluster).equals(rows) && getCopy(cluster).readsServed() > readCount + 1;
+  }
+
+  private static List<String> readRows(TestCluster cluster) throws SQLException {
+    try (Connection connection = cluster.connect("c")) {
+      return Statements.queryRows(
+          connection,
+          "SELECT id, body FROM documents ORDER BY id",
+          row -> formatRow(row.getInt(1), row.getString(2)));
+    }
+  }
+
+  private static String formatRow(int id, String body) {
+    return "(" + id + ",'" + body + "')";
+  }
+
+  private static Path findLargestTableFile(NodeDisks disks) {
+    return Collections.max(
+        disks.listTableFiles(ID), Comparator.comparingLong(file -> file.toFile().length()));
+  }
+
+  private static ClusterStatus.Node getCopy(TestCluster cluster) {
+    return cluster.getStatus().getNode(ID);
+  }
+}

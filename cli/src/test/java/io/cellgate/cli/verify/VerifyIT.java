@@ -1,0 +1,41 @@
+package io.cellgate.cli.verify;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellgate.cli.harness.CommandResult;
+import io.cellgate.cli.harness.TestCluster;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A short run of {@code cellgate verify} on real processes. */
+class VerifyIT {
+  @TempDir Path directory;
+
+  @Test
+  void passesUnderFaultsAndChecksTheSavedHistoryAgain() {
+    String historyFile = directory.resolve("history.jsonl.gz").toString();
+    try (TestCluster cluster = TestCluster.start(2)) {
+      String output =
+          cluster
+              .runCommand(
+                  "verify",
+                  "--duration=50s",
+                  "--rate=100",
+                  "--seed=1",
+                  "--faults=partition-site,kill-site,pause-primaries,wipe-site,restore-site",
+                  "--history=" + historyFile)
+              .requireSuccess();
+      assertThat(output).contains("healed", "PASSED");
+      assertThat(cluster.getStatus().findProblems()).isEmpty();
+      assertThat(cluster.runCommand("verify", "--history=" + historyFile).requireFailure())
+          .contains("exists");
+    }
+    assertThat(CommandResult.runCellgate("verify", "check", historyFile).requireSuccess())
+        .contains("PASSED");
+    assertThat(
+            CommandResult.runCellgate("verify", "check", "--max-outage=1ms", historyFile)
+                .requireFailure())
+        .contains("LONG_OUTAGE: shard", "FAILED");
+  }
+}
