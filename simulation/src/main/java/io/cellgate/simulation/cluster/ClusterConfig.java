@@ -55,7 +55,7 @@ public record ClusterConfig(
             choose(random, 50_000L, 1_000_000L, 10_000_000L),
             choose(random, 2 << 10, 1 << 20)),
         new ReplicationOptions(
-            chooseMillis(random, 50, 100, 150),
+            chooseMillis(random, 50, 100, 100),
             chooseMillis(random, 1000, 5000, 20_000),
             shortLog ? 1 << 10 : choose(random, 1 << 10, 8 << 10, 1 << 20),
             shortLog ? 0 : choose(random, 0, 16 << 10, 128 << 20),

@@ -30,7 +30,10 @@ public final class ListProgram implements ShardProgram {
   /** Operation {@code i} writes the id {@code firstWriteId + i}. */
   static ShardRequest createRequest(
       int shard, List<Operation> operations, int firstWriteId, int pageSize) {
-    ByteWriter arguments = new ByteWriter().writeInt(firstWriteId).writeVarInt(pageSize);
+    // Equal reads get equal arguments, so that a router can answer them from its cache.
+    boolean writes = operations.stream().anyMatch(operation -> operation.kind().isWrite());
+    ByteWriter arguments =
+        new ByteWriter().writeInt(writes ? firstWriteId : 0).writeVarInt(pageSize);
     arguments.writeList(operations, Operation::writeTo);
     return new ShardRequest(shard, ENCODED_PROGRAM, arguments.toByteArray(), null);
   }

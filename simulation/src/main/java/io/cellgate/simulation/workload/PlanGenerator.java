@@ -46,6 +46,8 @@ public final class PlanGenerator {
             this::drawLockOnlyParticipant,
             this::drawGuardedWrite,
             this::drawReplicaRead,
+            this::drawHotReads,
+            this::drawHotReads,
             this::drawTightRead,
             this::drawPrimaryRead,
             this::drawLongSnapshot);
@@ -121,6 +123,18 @@ public final class PlanGenerator {
 
   private SessionPlan drawReplicaRead() {
     return SessionPlan.create(Mode.CUT, drawReads());
+  }
+
+  /** Repeats point reads of a few rows, which routers cache. */
+  private SessionPlan drawHotReads() {
+    Statement[] statements = new Statement[random.nextInt(1, 8)];
+    Arrays.setAll(
+        statements,
+        index -> {
+          Row row = new Row(random.nextInt(Math.min(shardCount, 4)), random.nextInt(2));
+          return Statement.create(Kind.GET, row).withDelay(index == 0 ? 0 : drawDelay());
+        });
+    return SessionPlan.create(Mode.CUT, statements);
   }
 
   private SessionPlan drawTightRead() {

@@ -40,7 +40,7 @@ final class ReplicaScenarioTest extends Scenario {
         .isInstanceOf(Reply.Rows.class);
     isolateFromPeers(replica);
     run("a", planWrite(X));
-    runForMillis(15_000);
+    truncateLog();
     heal();
     simulation.waitUntilIdle();
 
@@ -150,7 +150,7 @@ final class ReplicaScenarioTest extends Scenario {
   @Test
   void copyCatchesUpBySnapshotOnceItsDiskHasSpace() {
     SimulatedNode replica = getCopy(0, 4);
-    runForMillis(15_000);
+    truncateLog();
     replica.replaceData(DataDirectory.createEmpty());
     replica.getData().engine().setFull(true);
     addFault(() -> replica.getData().engine().setFull(false));

@@ -103,6 +103,14 @@ abstract class Scenario {
     scheduler.runFor(MILLISECONDS.toNanos(millis));
   }
 
+  /** Writes to shard 0 until its log no longer starts at any entry that exists now. */
+  void truncateLog() {
+    for (int round = 0; round < 100; round++) {
+      start("a", planWrite(new Row(0, 2)));
+      runForMillis(150);
+    }
+  }
+
   SimulatedRouter getRouter(String site) {
     return cluster.getRouters().get(SimulatedCluster.SITES.indexOf(site));
   }
