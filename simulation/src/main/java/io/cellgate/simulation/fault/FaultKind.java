@@ -35,11 +35,13 @@ public enum FaultKind {
   DEPOSED_PRIMARY,
   PRIMARY_TRANSFER,
   RESOLVE_DELAY,
+/** Acknowledged transactions stay in doubt past the staleness bound, as a participant stops. */
+LONG_IN_DOUBT,
   /** A router or a primary dies, pauses or is cut off just after it sends a commit message. */
   COMMIT_STEP;
 
   long getMinDurationNanos() {
-    return this == DEPOSED_PRIMARY ? SECONDS.toNanos(4) : 0;
+    return SECONDS.toNanos(this == DEPOSED_PRIMARY ? 4 : this == LONG_IN_DOUBT ? 6 : 0);
   }
 
   public String getCounterName() {
