@@ -35,8 +35,8 @@ public enum FaultKind {
   DEPOSED_PRIMARY,
   PRIMARY_TRANSFER,
   RESOLVE_DELAY,
-/** Acknowledged transactions stay in doubt past the staleness bound, as a participant stops. */
-LONG_IN_DOUBT,
+  /** Acknowledged transactions stay in doubt past the staleness bound, as a participant stops. */
+  LONG_IN_DOUBT,
   /** A router or a primary dies, pauses or is cut off just after it sends a commit message. */
   COMMIT_STEP;
 

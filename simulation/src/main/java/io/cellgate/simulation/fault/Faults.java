@@ -69,7 +69,7 @@ final class Faults {
       case PRIMARY_TRANSFER -> applyToEach(List.of(targets.drawPrimary()), this::transferPrimary);
       case RESOLVE_DELAY -> delayResolves(targets.drawElement(cluster.getRouters()));
       case LONG_IN_DOUBT -> keepInDoubt();
-case COMMIT_STEP -> strikeAtCommitStep(durationNanos);
+      case COMMIT_STEP -> strikeAtCommitStep(durationNanos);
     };
   }
 
@@ -261,13 +261,18 @@ case COMMIT_STEP -> strikeAtCommitStep(durationNanos);
   }
 
   private Cancellable keepInDoubt() {
-List<Cancellable> repairs = new ArrayList<>();
-repairs.add(applyToEach(cluster.getRouters(), this::delayResolves));
-repairs.add(scheduler.schedule(MILLISECONDS.toNanos(500), () -> repairs.add(applyToEach(targets.drawCopies(SimulatedCluster.COPY_COUNT), Member::pause))));
-return () -> repairs.forEach(Cancellable::cancel);
-}
+    List<Cancellable> repairs = new ArrayList<>();
+    repairs.add(applyToEach(cluster.getRouters(), this::delayResolves));
+    repairs.add(
+        scheduler.schedule(
+            MILLISECONDS.toNanos(500),
+            () ->
+                repairs.add(
+                    applyToEach(targets.drawCopies(SimulatedCluster.COPY_COUNT), Member::pause))));
+    return () -> repairs.forEach(Cancellable::cancel);
+  }
 
-private Cancellable strikeAtCommitStep(long durationNanos) {
+  private Cancellable strikeAtCommitStep(long durationNanos) {
     CommitStep step = targets.drawElement(List.of(CommitStep.values()));
     List<Cancellable> repairs = new ArrayList<>();
     repairs.add(

@@ -154,15 +154,9 @@ final class CommitScenarioTest extends Scenario {
   void pagedScanDoesNotSkipAnOldCommitThatResolvesAboveItsCut() {
     Row lastRow = new Row(0, 8);
     run("a", planWrite(X));
-    // Shard 1 prepares 500 ms after shard 0, and stops before shard 0 can ask it.
-    getRouter("a").setResolveDelay(SECONDS.toNanos(7));
+    // Shard 1 prepares 500 ms after shard 0, so the commit is far above shard 0's PREPARE.
     strikeAt(CommitStep.PREPARE, 1, router -> router.stall(MILLISECONDS.toNanos(500)));
-    SessionRecord write = start("a", planWrite(lastRow, Y));
-    while (!write.isFinished()) {
-      runForMillis(1);
-    }
-    cluster.getCopies(1).forEach(Member::losePower);
-    assertThat(write.getError()).isNull();
+    SessionRecord write = commitAndKeepInDoubt(lastRow);
     runForMillis(5500);
 
     // The first page ends before the row, and no later page is checked for freshness.
@@ -170,6 +164,37 @@ final class CommitScenarioTest extends Scenario {
         new Request.Pin(write.getPosition() - 1, Cluster.MAX_STALENESS_NANOS, SECONDS.toNanos(3));
     assertThat(callDirectly(getCopy(0, 2), new Request.Read(pin, ListProgram.createFullScan(0, 1))))
         .isInstanceOf(Reply.TooOld.class);
+  }
+
+  @Test
+  void cacheDoesNotAnswerPastAnOldCommitThatIsStillInDoubt() {
+    for (int round = 0; round < 700; round++) {
+      scheduler.schedule(
+          MILLISECONDS.toNanos(10L * round), () -> start("c", planRead(Mode.CUT, X)));
+    }
+    runForMillis(500);
+    Statement read = Statement.create(Kind.GET, X);
+    SessionRecord reader =
+        start("c", SessionPlan.create(Mode.CUT, read, read.withDelay(SECONDS.toNanos(6))));
+    commitAndKeepInDoubt(X);
+    runForMillis(7000);
+
+    assertThat(cluster.getCounters().getValues().get("router_reads_cached_total")).isPositive();
+    assertFailedWith(reader, ClusterError.NOT_FRESH);
+  }
+
+  /**
+   * Commits {@code row} of shard 0 with a row of shard 1, which stops before shard 0 can ask it.
+   */
+  private SessionRecord commitAndKeepInDoubt(Row row) {
+    getRouter("a").setResolveDelay(SECONDS.toNanos(7));
+    SessionRecord write = start("a", planWrite(row, Y));
+    while (!write.isFinished()) {
+      runForMillis(1);
+    }
+    cluster.getCopies(1).forEach(Member::losePower);
+    assertThat(write.getError()).isNull();
+    return write;
   }
 
   /** Jepsen's analysis of TiDB 2.1.7. */
