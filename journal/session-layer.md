@@ -62,6 +62,14 @@ share; by that estimate 10,000 connections with 20 statements each would have be
 | Hibernate with MariaDB's connector found no tables | It picks the MariaDB dialect from the driver's name. Forced to the MySQL dialect, it looked for the database name in upper case | Hibernate is tested and documented with Connector/J |
 | Connector/J threw `ArrayIndexOutOfBoundsException` for a prepared `SELECT *` after `ADD COLUMN` | The driver merges the new columns into those that it saw at prepare time | None; MariaDB's connector handles it |
 
+## Bugs
+
+- `SHOW CUT` failed with 9001 in a long snapshot that was 10 s old. Replicas compute log indexes from a
+  history of a few seconds, which a frozen cut does not extend. The session now fetches them when the
+  snapshot opens.
+- The plan cache weighed a text statement by its length with literals, so one `INSERT` of a large value
+  could evict every other plan. It now weighs the shape.
+
 ## Measurements
 
 A local cluster of 2 shards, on a 32-core machine whose load average was 55 to 67 from other work. The

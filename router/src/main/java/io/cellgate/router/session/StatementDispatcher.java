@@ -1,6 +1,7 @@
 package io.cellgate.router.session;
 
 import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.AccessLevel;
@@ -23,6 +24,11 @@ final class StatementDispatcher {
   private final Responder responder;
   private final QueryRunner queries;
   private Cancellable runningDdl = Cancellable.NONE;
+
+  /** The last long snapshot's cut, which outlives the history from which replicas compute it. */
+  private @Nullable Cut longSnapshotCut;
+
+  private record Cut(long position, List<Long> logIndexes) {}
 
   StatementDispatcher(SessionState state, Responder responder) {
     this.state = state;
@@ -142,11 +148,22 @@ final class StatementDispatcher {
     }
     commitAndRun(() -> {
       if (begin.consistentSnapshot()) {
-        transaction.beginLongSnapshot(responder.continueWith(_ -> responder.sendOk()));
+        transaction.beginLongSnapshot(responder.continueWith(_ -> recordLongSnapshotCut()));
       } else {
         runAndSendOk(() -> transaction.begin(begin.readOnly()));
       }
     });
+  }
+
+  private void recordLongSnapshotCut() {
+    long position = transaction.getSnapshotPosition();
+    Consumer<List<Long>> respond =
+        logIndexes -> {
+          longSnapshotCut = new Cut(position, logIndexes);
+          responder.sendOk();
+        };
+    // The snapshot is usable without the indexes; SHOW CUT then asks again.
+    state.loop.cluster.getLogIndexes(position, Callback.of(respond, _ -> responder.sendOk()));
   }
 
   private void executeDdl(DdlStatement statement, @Nullable String database) {
@@ -210,7 +227,11 @@ final class StatementDispatcher {
           queries.run(
               StatusQueries.showCut(position, state.encodeToken(position), logIndexes), parameters);
         };
-    state.loop.cluster.getLogIndexes(position, responder.continueWith(respond));
+    if (longSnapshotCut != null && longSnapshotCut.position() == position) {
+      respond.accept(longSnapshotCut.logIndexes());
+    } else {
+      state.loop.cluster.getLogIndexes(position, responder.continueWith(respond));
+    }
   }
 
   /** Returns a test, by user name, for the connections that this one may see and kill. */

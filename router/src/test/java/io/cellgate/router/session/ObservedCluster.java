@@ -39,6 +39,9 @@ final class ObservedCluster implements Cluster {
   /** While true, a batch waits until its session is closed, as if for a lock. */
   volatile boolean blocksBatches;
 
+  /** Log indexes are unavailable below this position. */
+  volatile long historyStartPosition;
+
   private final MemoryCluster cluster;
 
   ObservedCluster(EventLoop loop) {
@@ -89,7 +92,11 @@ final class ObservedCluster implements Cluster {
 
   @Override
   public void getLogIndexes(long position, Callback<List<Long>> callback) {
-    cluster.getLogIndexes(position, callback);
+    if (position < historyStartPosition) {
+      callback.onFailure(ClusterError.NOT_FRESH.toException("older than the history"));
+    } else {
+      cluster.getLogIndexes(position, callback);
+    }
   }
 
   @Override

@@ -103,6 +103,13 @@ class SessionTokenTest extends SessionFixture {
   }
 
   @Test
+  void showCutOfLongSnapshotOutlivesReplicaHistory() throws SQLException {
+    execute(connection, "START TRANSACTION WITH CONSISTENT SNAPSHOT");
+    cluster.historyStartPosition = getPosition(connection) + 1;
+    assertThat(queryRows(connection, "SHOW CUT")).hasSize(3);
+  }
+
+  @Test
   void readLogRecordsPositionAndCopy(@TempDir Path directory) throws SQLException {
     Path file = directory.resolve("reads.log");
     Connection logged = server.connect(server.startRouter(SessionLimits.DEFAULT, file));
