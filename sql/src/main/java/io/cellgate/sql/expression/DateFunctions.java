@@ -39,7 +39,9 @@ final class DateFunctions {
     }
     if (values[2] instanceof String text) {
       boolean isDate = unit.isDateUnit() && DATE_WITHOUT_TIME.matcher(text).matches();
-      return unit == IntervalUnit.MICROSECOND ? Temporals.format(result, SqlType.MAX_SECONDS_SCALE) : TextFormat.toText(isDate ? result.toLocalDate() : result);
+      return unit == IntervalUnit.MICROSECOND
+          ? Temporals.format(result, SqlType.MAX_SECONDS_SCALE)
+          : TextFormat.toText(isDate ? result.toLocalDate() : result);
     }
     return Temporals.convert(call.type(), result);
   }

@@ -40,8 +40,11 @@ public final class JsonText {
 
   public static String normalize(String text) {
     String normalized = format(parse(text));
-if (!UTF_8.newEncoder().canEncode(normalized)) { throw SqlError.INVALID_JSON.toException("Invalid JSON text: an escape is half of a surrogate pair"); }
-return normalized;
+    if (!UTF_8.newEncoder().canEncode(normalized)) {
+      throw SqlError.INVALID_JSON.toException(
+          "Invalid JSON text: an escape is half of a surrogate pair");
+    }
+    return normalized;
   }
 
   /** Parses one document, or throws error 3140. */
