@@ -47,6 +47,9 @@ generation once a second, and collects it above 1.5 times its last live size plu
 70 to 80 ms of CPU, well inside the 800 ms lease. It grows with the live size, so a node with a heap of several GiB should use a
 concurrent collector, for which the check turns itself off.
 
+The growth was garbage and not a leak: at 90 and 160 s of a run at 4,000 reads/s, the live heap of a primary was 15.3 and 15.2 MB,
+of a replica 16.0 and 15.4 MB, and of a router 10.3 and 10.4 MB.
+
 ## Router pauses
 
 A router's young collections took 30 to 61 ms, copying the same 10 MiB of connection state each time. With a tenuring
