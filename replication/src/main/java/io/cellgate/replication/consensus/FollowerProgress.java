@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class FollowerProgress {
   static final long MAX_IN_FLIGHT_BYTES = 4 << 20;
   static final long HEARTBEAT_INTERVAL_NANOS = MILLISECONDS.toNanos(125);
-  private static final long BUSY_INTERVAL_NANOS = 2 * Primary.BATCH_INTERVAL_NANOS;
+
   private static final long RESPONSE_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
   private static final long SNAPSHOT_RETRY_DELAY_NANOS = SECONDS.toNanos(1);
 
@@ -37,10 +37,13 @@ final class FollowerProgress {
   private long nextIndex;
   private int epoch;
   private long nextHeartbeatTime = Long.MIN_VALUE;
-  private long lastBatchTime = Long.MIN_VALUE;
+  private long batchIntervalNanos;
+  private long nextBatchTime = Long.MIN_VALUE;
 
-  /** On a busy shard, a commit notification waits until then for a batch to carry it. */
-  private long nextBatchExpectedTime = Long.MIN_VALUE;
+  /** Whether the last two batches were close, so that another is likely to carry a commit index. */
+  private boolean busy;
+
+  private long roundTripNanos;
 
   private long notifiedCommitIndex;
   private Closure closure = Closure.NONE;
@@ -64,6 +67,8 @@ final class FollowerProgress {
   void onAcknowledgement(Acknowledgement received, long now) {
     acknowledgement = received;
     responsiveUntil = now + RESPONSE_TIMEOUT_NANOS;
+    long sampleNanos = now - Math.max(received.leaseTime(), now - RESPONSE_TIMEOUT_NANOS);
+    roundTripNanos = roundTripNanos == 0 ? sampleNanos : (7 * roundTripNanos + sampleNanos) / 8;
     inFlight.removeThrough(received.matchIndex());
     nextIndex = Math.max(nextIndex, received.matchIndex() + 1);
     promoteProof();
@@ -125,7 +130,8 @@ final class FollowerProgress {
       snapshot = null;
       nextSnapshotTime = now + SNAPSHOT_RETRY_DELAY_NANOS;
     }
-    while (canSendEntries()) {
+    boolean batchDue = now >= nextBatchTime;
+    while (batchDue && canSendEntries()) {
       boolean limited = throttled && !log.isInMemory(nextIndex);
       if (limited && !catchUpLimiter.hasCapacity(now)) {
         break;
@@ -138,7 +144,7 @@ final class FollowerProgress {
     }
     if (getCommitToNotify(conditionalCommitIndex) > notifiedCommitIndex
         && copy.host.isWritable(index)) {
-      nextHeartbeatTime = Math.min(nextHeartbeatTime, Math.max(now, nextBatchExpectedTime));
+      nextHeartbeatTime = Math.min(nextHeartbeatTime, busy ? Math.max(now, nextBatchTime) : now);
     }
     if (now >= nextHeartbeatTime) {
       sendAppend(List.of(), conditionalCommitIndex, now);
@@ -176,9 +182,8 @@ final class FollowerProgress {
     nextIndex += entries.size();
     notifiedCommitIndex = getCommitToNotify(conditionalCommitIndex);
     if (!entries.isEmpty()) {
-      nextBatchExpectedTime =
-          now - BUSY_INTERVAL_NANOS < lastBatchTime ? now + BUSY_INTERVAL_NANOS : now;
-      lastBatchTime = now;
+      busy = now - batchIntervalNanos < nextBatchTime;
+      nextBatchTime = now + batchIntervalNanos;
     }
     nextHeartbeatTime = now + HEARTBEAT_INTERVAL_NANOS;
   }
@@ -187,8 +192,21 @@ final class FollowerProgress {
     return nextIndex > log.getLast().index();
   }
 
-  long getNextHeartbeatTime() {
-    return nextHeartbeatTime;
+  long getNextSendTime(long now) {
+    return now < nextBatchTime && !hasSentAllEntries()
+        ? Math.min(nextHeartbeatTime, nextBatchTime)
+        : nextHeartbeatTime;
+  }
+
+  /**
+   * Returns the smoothed time from an append to its acknowledgement, or the maximum if none comes.
+   */
+  long getRoundTripNanos(long now) {
+    return now < responsiveUntil ? roundTripNanos : Long.MAX_VALUE;
+  }
+
+  void setBatchInterval(long intervalNanos) {
+    batchIntervalNanos = intervalNanos;
   }
 
   /**

@@ -33,12 +33,6 @@ final class Primary {
   /** Empty entries stop when this many entries are uncommitted, which bounds a stalled log. */
   private static final int MAX_UNCOMMITTED_ENTRIES_WHILE_IDLE = 1000;
 
-  /**
-   * Entries leave for the disk and the followers at most this often. Each batch costs five fsyncs
-   * and a dozen thread wake-ups, whatever its size. See journal/replication-cpu.md.
-   */
-  static final long BATCH_INTERVAL_NANOS = MILLISECONDS.toNanos(4);
-
   private static final byte[] EMPTY_PAYLOAD = new byte[0];
 
   final long firstIndex;
@@ -47,6 +41,7 @@ final class Primary {
   private final EntryLog log;
   private final long idleIntervalNanos;
   private final List<FollowerProgress> followers;
+  private final BatchIntervals batchIntervals;
   private final Quorum matchIndexes;
   private final Quorum leaseTimes;
   private final ByteWindow uncommitted = new ByteWindow();
@@ -63,7 +58,7 @@ final class Primary {
   private long lastProgressTime;
 
   private long releasedIndex;
-  private long nextBatchTime = Long.MIN_VALUE;
+  private long nextDiskBatchTime = Long.MIN_VALUE;
 
   /** Takes the role and appends the term's first entry. */
   Primary(LocalCopy copy, ReplicationOptions options, long now) {
@@ -77,6 +72,7 @@ final class Primary {
             .mapToObj(index -> new FollowerProgress(copy, index, options, now))
             .toList();
     this.successorPolicy = new SuccessorPolicy(copy, followers, options);
+    this.batchIntervals = new BatchIntervals(followers);
     this.matchIndexes = new Quorum(copy.getCopyCount());
     this.leaseTimes = new Quorum(copy.getCopyCount());
     this.quorumDeadline = now + QUORUM_TIMEOUT_NANOS;
@@ -154,19 +150,20 @@ final class Primary {
       closePosition(now);
     }
     copy.offerClosure(closure);
-    if (isHoldingBatch()) {
-      if (now < nextBatchTime) {
-        return nextBatchTime;
-      }
+    batchIntervals.update(now);
+    if (isHoldingBatch() && now >= nextDiskBatchTime) {
       releasedIndex = log.getLast().index();
-      nextBatchTime = now + BATCH_INTERVAL_NANOS;
+      nextDiskBatchTime = now + batchIntervals.getRelaxedIntervalNanos();
     }
     long deadline = Math.min(getEmptyEntryTime(), getClosureTime());
+    if (isHoldingBatch()) {
+      deadline = Math.min(deadline, nextDiskBatchTime);
+    }
     for (FollowerProgress follower : followers) {
       long conditionalIndex = matchIndexes.getValueAssuming(follower.index, Long.MAX_VALUE);
       // When commits wait for a follower to catch up, limiting its rate only prolongs the outage.
       follower.sendDue(limitCommit(conditionalIndex), !isCommitStalled(now), now);
-      deadline = Math.min(deadline, follower.getNextHeartbeatTime());
+      deadline = Math.min(deadline, follower.getNextSendTime(now));
     }
     return deadline;
   }

@@ -21,8 +21,8 @@ public final class ClusterMonitor {
   /** Long enough for a failover, and short enough for other shards to stay within 5 s. */
   private static final long MAX_HOLD_BACK_NANOS = MILLISECONDS.toNanos(3500);
 
-  private static final long UPDATE_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
-  private static final int UPDATES_PER_BROADCAST = 40;
+  private static final long UPDATE_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
+  private static final int UPDATES_PER_BROADCAST = 25;
 
   private final Topology topology;
   private final RouterSpec spec;
