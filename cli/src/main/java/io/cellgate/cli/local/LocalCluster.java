@@ -148,7 +148,7 @@ public final class LocalCluster {
                 (memoryBytes >> 20) / 8 / nodeCount,
                 4,
                 ClusterSettings.DEFAULT_NODE_CACHE_MEBIBYTES),
-            Math.clamp(Runtime.getRuntime().availableProcessors() / 12, 1, 8));
+            Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 1, 4));
     return new ClusterConfig(
         dataDirectory.resolve(ClusterConfig.LOCAL_FILE_NAME),
         settings,

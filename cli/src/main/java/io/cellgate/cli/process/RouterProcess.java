@@ -6,7 +6,7 @@ import io.cellgate.cli.config.ClusterConfig;
 import io.cellgate.cli.config.ProcessConfig;
 import io.cellgate.router.cluster.ClusterClient;
 import io.cellgate.router.cluster.ClusterMonitor;
-import io.cellgate.router.cluster.ReadCacheOptions;
+import io.cellgate.router.cluster.ResultStore;
 import io.cellgate.router.session.SessionLimits;
 import io.cellgate.router.session.SqlLoop;
 import io.cellgate.router.session.SqlServer;
@@ -57,8 +57,7 @@ public final class RouterProcess {
         Math.min(
             (long) config.getSettings().routerCacheMebibytes() << 20,
             Runtime.getRuntime().maxMemory() / 4);
-    ReadCacheOptions cacheOptions =
-        ReadCacheOptions.ofCapacity(cacheBytes / loops.getLoops().size());
+    ResultStore results = new ResultStore(cacheBytes);
     List<SqlLoop> sqlLoops = new ArrayList<>();
     for (NettyEventLoop loop : loops.getLoops()) {
       NettyNetwork network = new NettyNetwork(loop, context.membership());
@@ -67,7 +66,7 @@ public final class RouterProcess {
           new SqlLoop(
               loop.getExecutor(),
               loop,
-              loop.callAndWait(() -> new ClusterClient(monitor, loop, network, cacheOptions))));
+              loop.callAndWait(() -> new ClusterClient(monitor, loop, network, results))));
     }
     Supervisor supervisor =
         new Supervisor(

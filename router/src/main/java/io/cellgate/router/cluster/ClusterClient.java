@@ -44,14 +44,14 @@ public final class ClusterClient implements Cluster {
   private final ClientMetrics metrics;
 
   public ClusterClient(
-      ClusterMonitor monitor, EventLoop loop, Network network, ReadCacheOptions cacheOptions) {
+      ClusterMonitor monitor, EventLoop loop, Network network, ResultStore results) {
     this.monitor = monitor;
     this.loop = loop;
     this.shards =
         IntStream.range(0, monitor.getTopology().getShardCount())
             .mapToObj(shard -> new ShardLinks(shard, monitor, loop, network, this::onNotification))
             .toList();
-    this.readCache = new ReadCache(this, shards.size(), cacheOptions);
+    this.readCache = new ReadCache(this, shards.size(), results);
     this.slowCalls = new SlowCallDetector(loop);
     this.metrics = ClientMetrics.register(monitor.getCounters());
   }

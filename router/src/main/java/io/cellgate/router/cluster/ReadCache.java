@@ -3,8 +3,6 @@ package io.cellgate.router.cluster;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.cellgate.core.codec.ByteCache;
-import io.cellgate.core.codec.ByteKey;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.Page;
@@ -13,26 +11,23 @@ import io.cellgate.transport.protocol.KeyChange;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Results of point reads, for one event loop. A result that a copy computed at cut R also holds at
- * cut C if none of its keys changed between the two, so the cache follows each busy shard's
- * changes. A hit passes a replica's three checks, on this router's clock: the changes are known
- * through C, nothing at or below C is in doubt, and a copy recently vouched for the freshness of C.
- * See journal/read-cache.md.
+ * Answers point reads from a {@link ResultStore}, for one event loop. A result that a copy computed
+ * at cut R also holds at cut C if none of its keys changed between the two, so the cache follows
+ * each busy shard's changes. A hit passes a replica's three checks, on this router's clock: the
+ * changes are known through C, nothing at or below C is in doubt, and a copy recently vouched for
+ * the freshness of C. See journal/read-cache.md.
  */
 final class ReadCache {
   /** The copy's proof may be this old, and is then trusted for {@link #VOUCHER_NANOS} more. */
   private static final long MAX_PROOF_AGE_NANOS = SECONDS.toNanos(4);
 
   private static final long VOUCHER_NANOS = MILLISECONDS.toNanos(800);
-  private static final int MAX_PROGRAMS = 1024;
-  private static final int MAX_REQUEST_BYTES = 1024;
+
   private static final int CAPACITY_BYTES_PER_BUCKET = 512;
 
   /** What is known about one shard's changes. */
@@ -51,40 +46,35 @@ final class ReadCache {
   }
 
   private final ClusterClient client;
-  private final ReadCacheOptions options;
-  private final ByteCache results;
+  private final ResultStore results;
   private final List<Window> windows;
-  private final Map<ByteKey, Long> programIds = new HashMap<>();
 
   /** By hash of shard and key, the position of the last change. A collision only causes a miss. */
   private final long[] changePositions;
 
-  private long lastProgramId;
-
-  ReadCache(ClusterClient client, int shardCount, ReadCacheOptions options) {
+  ReadCache(ClusterClient client, int shardCount, ResultStore results) {
     this.client = client;
-    this.options = options;
-    this.results = new ByteCache(options.capacityBytes());
+    this.results = results;
     this.windows = Stream.generate(Window::new).limit(shardCount).toList();
     this.changePositions =
         new long
             [Integer.highestOneBit(
-                Math.clamp(options.capacityBytes() / CAPACITY_BYTES_PER_BUCKET, 1, 1 << 20))];
+                Math.clamp(results.getCapacityBytes() / CAPACITY_BYTES_PER_BUCKET, 1, 1 << 20))];
   }
 
   /** Returns the result of {@code request} at the cut {@code position}, or null. */
   @Nullable Page find(ShardRequest request, long position) {
-    if (!isCacheable(request)) {
+    if (!results.accepts(request)) {
       return null;
     }
     int shard = request.shard();
     Window window = windows.get(shard);
-    window.readCount = Math.min(window.readCount + 1, options.readsPerRefresh());
+    window.readCount = Math.min(window.readCount + 1, results.getReadsPerRefresh());
     if (position > window.end || !isVouchedFor(window)) {
       refresh(shard, window);
       return null;
     }
-    ByteReader result = position < window.freshnessFloor ? null : results.find(createKey(request));
+    ByteReader result = position < window.freshnessFloor ? null : results.find(request);
     if (result == null) {
       return null;
     }
@@ -104,18 +94,13 @@ final class ReadCache {
   void add(ShardRequest request, long position, Reply.Rows rows) {
     int[] keyHashes = rows.keyHashes();
     if (keyHashes.length == 0
-        || !isCacheable(request)
+        || !results.accepts(request)
         || !isVouchedFor(windows.get(request.shard()))) {
       return;
     }
     ByteWriter result = new ByteWriter(256).writeLong(position).writeByte(keyHashes.length);
     Arrays.stream(keyHashes).forEach(result::writeInt);
-    results.put(createKey(request), result.writeRaw(rows.page().output()).toByteArray());
-  }
-
-  private boolean isCacheable(ShardRequest request) {
-    return options.capacityBytes() > 0
-        && request.program().length + request.arguments().length <= MAX_REQUEST_BYTES;
+    results.put(request, result.writeRaw(rows.page().output()).toByteArray());
   }
 
   private boolean isVouchedFor(Window window) {
@@ -123,7 +108,7 @@ final class ReadCache {
   }
 
   private void refresh(int shard, Window window) {
-    if (window.refreshing || window.readCount < options.readsPerRefresh()) {
+    if (window.refreshing || window.readCount < results.getReadsPerRefresh()) {
       return;
     }
     window.refreshing = true;
@@ -158,19 +143,6 @@ final class ReadCache {
               }
             })
         .start();
-  }
-
-  private byte[] createKey(ShardRequest request) {
-    if (programIds.size() >= MAX_PROGRAMS) {
-      programIds.clear();
-    }
-    long programId =
-        programIds.computeIfAbsent(new ByteKey(request.program()), _ -> ++lastProgramId);
-    return new ByteWriter()
-        .writeVarLong(programId)
-        .writeVarInt(request.shard())
-        .writeRaw(request.arguments())
-        .toByteArray();
   }
 
   private int getBucket(int shard, int keyHash) {

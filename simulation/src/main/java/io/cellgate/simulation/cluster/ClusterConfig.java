@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cellgate.node.NodeLimits;
 import io.cellgate.replication.ReplicationOptions;
-import io.cellgate.router.cluster.ReadCacheOptions;
 import io.cellgate.simulation.runtime.NetworkOptions;
 import java.util.random.RandomGenerator;
 
@@ -23,6 +22,9 @@ public record ClusterConfig(
     ReplicationOptions replication,
     NodeLimits nodeLimits,
     ReadCacheOptions readCache) {
+  /** The arguments of each router's {@link io.cellgate.router.cluster.ResultStore}. */
+  public record ReadCacheOptions(long capacityBytes, int readsPerRefresh) {}
+
   private static final long HEAP_BYTES = 256 << 20;
 
   /** Returns the production limits, a 40 ms round trip between sites, and exact clocks. */
@@ -35,7 +37,7 @@ public record ClusterConfig(
         new NetworkOptions(MILLISECONDS.toNanos(20), 200_000, 1 << 20),
         ReplicationOptions.DEFAULT,
         NodeLimits.createDefault(HEAP_BYTES),
-        ReadCacheOptions.ofCapacity(1 << 20));
+        new ReadCacheOptions(1 << 20, 16));
   }
 
   /**

@@ -6,6 +6,7 @@ import io.cellgate.core.position.PositionClock;
 import io.cellgate.core.topology.RouterSpec;
 import io.cellgate.router.cluster.ClusterClient;
 import io.cellgate.router.cluster.ClusterMonitor;
+import io.cellgate.router.cluster.ResultStore;
 import io.cellgate.simulation.runtime.Machine;
 import io.cellgate.simulation.runtime.SimulatedProcess;
 import io.cellgate.simulation.workload.Gateway;
@@ -65,7 +66,13 @@ public final class SimulatedRouter extends Member {
         new Program(
             new Gateway(
                 process,
-                new ClusterClient(monitor, process, network, cluster.getConfig().readCache())),
+                new ClusterClient(
+                    monitor,
+                    process,
+                    network,
+                    new ResultStore(
+                        cluster.getConfig().readCache().capacityBytes(),
+                        cluster.getConfig().readCache().readsPerRefresh()))),
             monitor,
             network,
             clock);
