@@ -7,6 +7,7 @@ import io.cellgate.core.shard.Transaction;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.SessionValue;
+import io.cellgate.sql.program.PageLimits;
 import io.cellgate.sql.type.Numbers;
 import io.cellgate.sql.type.Row;
 import java.util.Arrays;
@@ -42,6 +43,11 @@ public record ExecutionContext(
 
   Transaction getTransaction() {
     return (Transaction) getSession();
+  }
+
+  /** Returns the limits of each page of a batch to {@code shardCount} shards. */
+  PageLimits getPageLimits(int shardCount) {
+    return environment.getResources().getPageLimits(shardCount, session instanceof Transaction);
   }
 
   int getShardCount() {

@@ -121,8 +121,8 @@ final class InsertExecution extends WriteExecution {
   private void addRequests(int shard, List<InsertProgram.NewRow> shardRows) {
     EncodedProgram program = insert.encodedProgram();
     @Nullable Object[] parameters = program.selectParameters(context.parameters());
-    int maxRowCount = getRowsPerRequest(table);
-    int maxByteCount = getPageLimits().byteCount();
+    int maxRowCount = getRowsPerPage(program, table);
+    int maxByteCount = getPageLimits(program).byteCount();
     int start = 0;
     long byteCount = 0;
     for (int end = 1; end <= shardRows.size(); end++) {

@@ -60,7 +60,7 @@ final class ModifyByKeysExecution extends WriteExecution implements RowSink {
     int shard = route.getShard(values[table.shardKeyColumn()], context.getShardCount());
     List<KeySpan> keys = keysByShard.computeIfAbsent(shard, _ -> new ArrayList<>());
     keys.add(KeySpan.ofKey(Keys.encodeKey(table, table.getPrimaryKey(), Row.of(values))));
-    if (keys.size() == getRowsPerRequest(table)) {
+    if (keys.size() == getRowsPerPage(modify.encodedProgram(), table)) {
       addKeysRequest(shard, keys);
       keysByShard.remove(shard);
     }

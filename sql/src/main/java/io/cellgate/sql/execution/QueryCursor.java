@@ -79,8 +79,8 @@ final class QueryCursor {
     ExecutionContext context = execution.context;
     int shardCount = query.inlineRows() == null ? context.getShardCount() : 1;
     var spansByShard = query.route().computeSpans(context.parameters(), shardCount);
-    PageLimits pageLimits = context.environment().getResources().getPageLimits(spansByShard.size());
     EncodedProgram program = query.encodedProgram();
+    PageLimits pageLimits = program.scalePageLimits(context.getPageLimits(spansByShard.size()));
     @Nullable Object[] parameters = program.selectParameters(context.parameters());
     spansByShard.forEach((shard, spans) -> {
       byte[] arguments = new ScanArguments(pageLimits, endIndex, spans, parameters).encode();
@@ -104,7 +104,7 @@ final class QueryCursor {
     if (projection.distinct()) {
       source = new DistinctFilter(source, execution.memory);
     }
-    int runBytes = execution.context.environment().getResources().getPageLimits(1).byteCount();
+    int runBytes = execution.context.getPageLimits(1).byteCount();
     return projection.sorted() ? source : new RowSort(source, endIndex, runBytes, execution.memory);
   }
 

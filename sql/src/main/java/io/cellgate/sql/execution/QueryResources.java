@@ -13,14 +13,20 @@ public final class QueryResources {
   /** Pages get smaller as shards get more, so that a batch is at most this part of the limit. */
   private static final int BATCHES_PER_QUERY_MEMORY = 16;
 
-  private final PageLimits pageLimits;
+  private final PageLimits replicaPages;
+  private final PageLimits primaryPages;
   private final long queryMemoryBytes;
   private final long totalMemoryBytes;
   private final AtomicLong usedBytes = new AtomicLong();
 
   /** {@code totalMemoryBytes} limits all statements together, and {@code queryMemoryBytes} each. */
-  public QueryResources(PageLimits pageLimits, long queryMemoryBytes, long totalMemoryBytes) {
-    this.pageLimits = pageLimits;
+  public QueryResources(
+      PageLimits replicaPages,
+      PageLimits primaryPages,
+      long queryMemoryBytes,
+      long totalMemoryBytes) {
+    this.replicaPages = replicaPages;
+    this.primaryPages = primaryPages;
     this.queryMemoryBytes = queryMemoryBytes;
     this.totalMemoryBytes = totalMemoryBytes;
   }
@@ -28,7 +34,10 @@ public final class QueryResources {
   public static QueryResources createDefault() {
     long totalBytes = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_QUERY_BYTE;
     return new QueryResources(
-        PageLimits.DEFAULT, Math.min(DEFAULT_QUERY_MEMORY_BYTES, totalBytes / 2), totalBytes);
+        PageLimits.ON_REPLICAS,
+        PageLimits.ON_PRIMARIES,
+        Math.min(DEFAULT_QUERY_MEMORY_BYTES, totalBytes / 2),
+        totalBytes);
   }
 
   /** Returns the memory that running statements hold. */
@@ -36,8 +45,8 @@ public final class QueryResources {
     return usedBytes.get();
   }
 
-  /** Returns the limits of each page of a batch to {@code shardCount} shards. */
-  PageLimits getPageLimits(int shardCount) {
+  PageLimits getPageLimits(int shardCount, boolean onPrimaries) {
+    PageLimits pageLimits = onPrimaries ? primaryPages : replicaPages;
     long share = queryMemoryBytes / BATCHES_PER_QUERY_MEMORY / Math.max(1, shardCount);
     return new PageLimits(pageLimits.keyCount(), Math.clamp(share, 1, pageLimits.byteCount()));
   }

@@ -44,16 +44,18 @@ abstract class WriteExecution extends StepwiseExecution {
   final void addScanRequest(int shard, EncodedProgram program, List<KeySpan> spans, long rowLimit) {
     @Nullable Object[] parameters = program.selectParameters(context.parameters());
     addRequest(
-        shard, program, new ScanArguments(getPageLimits(), rowLimit, spans, parameters).encode());
+        shard,
+        program,
+        new ScanArguments(getPageLimits(program), rowLimit, spans, parameters).encode());
   }
 
-  final PageLimits getPageLimits() {
-    return context.environment().getResources().getPageLimits(1);
+  final PageLimits getPageLimits(EncodedProgram program) {
+    return program.scalePageLimits(context.getPageLimits(1));
   }
 
-  /** Returns how many rows of {@code table} one request can write. */
-  final int getRowsPerRequest(TableDefinition table) {
-    return Math.ceilDiv(getPageLimits().keyCount(), table.indexes().size());
+  /** Returns how many rows of {@code table} one page of {@code program} writes. */
+  final int getRowsPerPage(EncodedProgram program, TableDefinition table) {
+    return Math.ceilDiv(getPageLimits(program).keyCount(), table.indexes().size());
   }
 
   @Override

@@ -37,6 +37,20 @@ final class Expressions {
     return List.of(expression);
   }
 
+  /** Returns how many nodes a scan evaluates for each row. It searches the constants of IN. */
+  static long estimateRowCost(BoundExpression expression) {
+    long operandCost = 0;
+    for (BoundExpression operand : expression.getOperands()) {
+      operandCost += estimateRowCost(operand);
+    }
+    boolean isList = expression instanceof Call call && call.operator() == Operator.IN;
+    return 1
+        + operandCost
+        - (isList
+            ? expression.getOperands().stream().filter(BoundExpression::isConstant).count()
+            : 0);
+  }
+
   static boolean isColumn(BoundExpression expression, int slot) {
     return expression instanceof ColumnSlot column && column.slot() == slot;
   }

@@ -17,6 +17,7 @@ import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.TableDefinition;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** FROM and WHERE as a flat list of tables and the conditions that their rows must satisfy. */
 final class FromClause {
   private static final int MAX_TABLE_COUNT = 16;
+  private static final int MAX_CONJUNCT_COUNT = 1024;
 
   /** A SELECT without FROM reads one row of no columns. */
   private static final TableSource NO_TABLE =
@@ -36,6 +38,8 @@ final class FromClause {
   private final List<BoundExpression> filters = new ArrayList<>();
   private final List<List<BoundExpression>> joinConditions = new ArrayList<>();
   private final NavigableMap<byte[], byte[]> inlineRows = new TreeMap<>(KeyRange.KEY_ORDER);
+  private final IdentityHashMap<BoundExpression, List<Integer>> slotsByExpression =
+      new IdentityHashMap<>();
   private int inlineTableCount;
   private final NameScope scope;
 
@@ -47,6 +51,9 @@ final class FromClause {
     }
     if (where != null) {
       filters.addAll(bindConjuncts(where, scope, "where clause"));
+    }
+    if (filters.size() + joinConditions.stream().mapToInt(List::size).sum() > MAX_CONJUNCT_COUNT) {
+      throw SqlError.unsupported("more than " + MAX_CONJUNCT_COUNT + " conditions joined by AND");
     }
     simplifyOuterJoins();
   }
@@ -90,11 +97,17 @@ final class FromClause {
     return index;
   }
 
+  /** Cached, since the search for a join order asks about each condition many times. */
+  List<Integer> getColumnSlots(BoundExpression expression) {
+    return slotsByExpression.computeIfAbsent(
+        expression, _ -> Expressions.findColumnSlots(Stream.of(expression)).distinct().toList());
+  }
+
   /** Returns a mask with bit i set if {@code expression} reads table i. */
   int getTableMask(BoundExpression expression) {
     int mask = 0;
-    for (ColumnSlot column : Expressions.findAll(expression, ColumnSlot.class)) {
-      mask |= 1 << findTableIndex(column.slot());
+    for (int slot : getColumnSlots(expression)) {
+      mask |= 1 << findTableIndex(slot);
     }
     return mask;
   }

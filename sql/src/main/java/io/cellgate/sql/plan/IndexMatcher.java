@@ -7,7 +7,8 @@ import io.cellgate.sql.program.AccessPath;
 import io.cellgate.sql.program.KeyCondition;
 import io.cellgate.sql.schema.IndexDefinition;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -17,6 +18,10 @@ import org.jspecify.annotations.Nullable;
 final class IndexMatcher {
   /** Lists on several columns multiply. One list alone is bounded by the statement's size. */
   private static final int MAX_COMBINATION_COUNT = 10_000;
+
+  // Expanding OR matches the other conjuncts again for each of its operands.
+  private static final int MAX_CONJUNCTS_FOR_EXPANSION = 16;
+  private static final int MAX_REMATCHED_OPERANDS = 100_000;
 
   // There are no statistics. These only rank the paths to a table, and the orders of a join.
   private static final double TABLE_ROW_COUNT = 1e6;
@@ -45,7 +50,8 @@ final class IndexMatcher {
     Match best = matchConjunction(conjuncts);
     for (BoundExpression conjunct : conjuncts) {
       // A list of values for one column needs no expansion.
-      if (conjunct instanceof Call call
+      if (conjuncts.size() <= MAX_CONJUNCTS_FOR_EXPANSION
+          && conjunct instanceof Call call
           && call.operator() == Operator.OR
           && best.residual.contains(conjunct)) {
         Match match = matchDisjunction(conjuncts, conjunct);
@@ -63,8 +69,12 @@ final class IndexMatcher {
     List<BoundExpression> others = new ArrayList<>(conjuncts);
     others.remove(disjunction);
     List<BoundExpression> disjuncts = Expressions.flattenOperands(disjunction, Operator.OR);
+    long otherOperandCount = others.stream().mapToLong(other -> other.getOperands().size()).sum();
+    if (otherOperandCount * disjuncts.size() > MAX_REMATCHED_OPERANDS) {
+      return null;
+    }
     List<KeyCondition> conditions = new ArrayList<>();
-    Set<BoundExpression> residual = new LinkedHashSet<>();
+    Set<BoundExpression> residual = Collections.newSetFromMap(new IdentityHashMap<>());
     boolean isEnforced = true;
     double rowCount = 0;
     long remainingSpans = Math.max(MAX_COMBINATION_COUNT, disjuncts.size());
@@ -86,7 +96,10 @@ final class IndexMatcher {
     if (!isEnforced) {
       residual.add(disjunction);
     }
-    return new Match(conditions, List.copyOf(residual), Math.min(rowCount, TABLE_ROW_COUNT / 4));
+    return new Match(
+        conditions,
+        conjuncts.stream().filter(residual::contains).toList(),
+        Math.min(rowCount, TABLE_ROW_COUNT / 4));
   }
 
   private Match matchConjunction(List<BoundExpression> conjuncts) {

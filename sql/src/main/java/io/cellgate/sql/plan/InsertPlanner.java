@@ -18,7 +18,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Plans INSERT and REPLACE. The router computes the rows, and each shard checks their keys. */
@@ -56,7 +55,8 @@ final class InsertPlanner {
             : assignments.bindUpdate(insert.onDuplicateKey(), this::resolveInsertedValue);
     InsertProgram program = new InsertProgram(table, insert.mode(), update);
     EncodedProgram encodedProgram =
-        EncodedProgram.of(program.encode(), update == null ? Stream.of() : update.getExpressions());
+        EncodedProgram.of(
+            program.encode(), update == null ? List.of() : update.getExpressions().toList());
     return binder.createPlan(
         List.of(), Plan.Access.WRITE, new Operation.Insert(program, encodedProgram, rows));
   }

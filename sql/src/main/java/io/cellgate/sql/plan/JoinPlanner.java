@@ -164,7 +164,8 @@ final class JoinPlanner {
     evaluated.addAll(residual);
     evaluated.addAll(outputs);
     Set<Integer> covered = IndexEntryRow.getCoveredColumns(table.getDefinition(), index);
-    return Expressions.findColumnSlots(evaluated.stream())
+    return evaluated.stream()
+        .flatMap(expression -> from.getColumnSlots(expression).stream())
         .filter(table::containsSlot)
         .allMatch(slot -> covered.contains(slot - table.firstSlot()));
   }

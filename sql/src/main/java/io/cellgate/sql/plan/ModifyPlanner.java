@@ -120,6 +120,7 @@ final class ModifyPlanner {
     return EncodedProgram.of(
         new ModifyProgram(scan, update).encode(),
         Stream.concat(
-            scan.filters().stream(), update == null ? Stream.of() : update.getExpressions()));
+                scan.filters().stream(), update == null ? Stream.of() : update.getExpressions())
+            .toList());
   }
 }

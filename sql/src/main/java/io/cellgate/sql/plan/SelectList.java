@@ -21,7 +21,10 @@ import org.jspecify.annotations.Nullable;
  * those of the tables.
  */
 final class SelectList {
-  private static final int MAX_COLUMN_COUNT = 4096;
+  private static final int MAX_ITEM_COUNT = 4096;
+
+  /** Each use of an alias repeats its expression, so a short statement can be a huge tree. */
+  private static final int MAX_REPEATED_NODES = 100_000;
 
   private final FromClause from;
   private final NameScope scope;
@@ -29,6 +32,7 @@ final class SelectList {
   private final List<String> names = new ArrayList<>();
   private final List<BoundExpression> outputs = new ArrayList<>();
   private final List<Aggregate> aggregates = new ArrayList<>();
+  private long repeatedNodeCount;
 
   SelectList(List<Select.Item> items, FromClause from, StatementBinder binder) {
     this.from = from;
@@ -45,6 +49,14 @@ final class SelectList {
                 binder.bind(
                     output.expression(), allowAggregates(scope.createResolver("field list"))));
       }
+    }
+  }
+
+  static void checkItemCount(int itemCount) {
+    if (itemCount > MAX_ITEM_COUNT) {
+      throw SqlError.TOO_MANY_COLUMNS.toException(
+          "Too many columns; a query can have %d each of result columns, aggregates, sort keys and group keys"
+              .formatted(MAX_ITEM_COUNT));
     }
   }
 
@@ -110,10 +122,7 @@ final class SelectList {
   }
 
   private void addOutput(String name, BoundExpression expression) {
-    if (outputs.size() == MAX_COLUMN_COUNT) {
-      throw SqlError.TOO_MANY_COLUMNS.toException(
-          "Too many columns; a result can have " + MAX_COLUMN_COUNT);
-    }
+    checkItemCount(outputs.size() + 1);
     names.add(name);
     outputs.add(expression);
   }
@@ -166,6 +175,7 @@ final class SelectList {
         Aggregate.bind(call, binder.createBinder(scope.createResolver("field list")));
     if (!aggregates.contains(aggregate)) {
       aggregates.add(aggregate);
+      checkItemCount(aggregates.size());
     }
     return new ColumnSlot(from.getSlotCount() + aggregates.indexOf(aggregate), aggregate.getType());
   }
@@ -180,7 +190,16 @@ final class SelectList {
     if (matches.size() > 1) {
       throw NameScope.createAmbiguityError(name, clause);
     }
-    return matches.isEmpty() ? null : matches.getFirst();
+    return matches.isEmpty() ? null : countRepetition(matches.getFirst());
+  }
+
+  private BoundExpression countRepetition(BoundExpression output) {
+    repeatedNodeCount += Expressions.findAll(output, BoundExpression.class).size();
+    if (repeatedNodeCount > MAX_REPEATED_NODES) {
+      throw SqlError.unsupported(
+          "aliases that expand to more than " + MAX_REPEATED_NODES + " nodes");
+    }
+    return output;
   }
 
   /** Returns null unless {@code node} is a position in the select list. */
@@ -193,6 +212,6 @@ final class SelectList {
       throw SqlError.UNKNOWN_COLUMN.toException(
           "Unknown column '%d' in '%s'".formatted(position, clause));
     }
-    return outputs.get((int) position - 1);
+    return countRepetition(outputs.get((int) position - 1));
   }
 }

@@ -34,6 +34,7 @@ final class SelectPlanner {
     this.select = select;
     this.binder = binder;
     from = new FromClause(select.from(), select.where(), binder);
+    SelectList.checkItemCount(Math.max(select.groupBy().size(), select.orderBy().size()));
     selectList = new SelectList(select.items(), from, binder);
     groupKeys = select.groupBy().stream().map(selectList::bindGroupKey).distinct().toList();
     having = select.having() == null ? null : selectList.bindHaving(select.having(), groupKeys);
@@ -137,7 +138,8 @@ final class SelectPlanner {
         program,
         EncodedProgram.of(
             program.encode(),
-            Stream.concat(nodeOutputs.stream(), JoinPlanner.getNodeExpressions(join.scans()))),
+            Stream.concat(nodeOutputs.stream(), JoinPlanner.getNodeExpressions(join.scans()))
+                .toList()),
         from.getInlineRows(),
         groupFilter,
         projection,

@@ -13,6 +13,7 @@ import io.cellgate.sql.parser.Parser;
 import io.cellgate.sql.program.PageLimits;
 import io.cellgate.sql.testing.MemoryCluster;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -84,6 +85,36 @@ class ExecutionTest {
   }
 
   @Test
+  void largeExpressionsShortenPages() {
+    String sum = String.join(" + ", Collections.nCopies(64, "quantity"));
+    database.run("SELECT COUNT(*) FROM stock WHERE quantity IN (" + "1, ".repeat(1000) + "2)");
+    int plainBatchCount = getBatchSizes().size();
+    cluster.startRecording();
+    database.run("SELECT COUNT(*) FROM stock WHERE " + (sum + " > 0 OR ").repeat(8) + "id = 0");
+    assertThat(plainBatchCount).isLessThan(10);
+    assertThat(getBatchSizes().size()).isGreaterThan(5 * plainBatchCount);
+  }
+
+  @Test
+  void refusesStatementsThatExpandTooFar() {
+    String large = "COALESCE(" + "quantity, ".repeat(1000) + "0)";
+    assertFails(
+        "SELECT " + large + " AS x FROM stock ORDER BY " + "x, ".repeat(200) + "id",
+        ClusterError.UNSUPPORTED);
+    assertFails(
+        "SELECT id FROM stock WHERE " + "id > 0 AND ".repeat(1024) + "id > 0",
+        ClusterError.UNSUPPORTED);
+    assertFails(
+        "SELECT id FROM stock GROUP BY " + "id, ".repeat(4096) + "id", SqlError.TOO_MANY_COLUMNS);
+    assertFails("SELECT " + "stock.*, ".repeat(1400) + "id FROM stock", SqlError.TOO_MANY_COLUMNS);
+    String tables =
+        IntStream.range(0, 17)
+            .mapToObj(index -> "stock t" + index)
+            .collect(Collectors.joining(", "));
+    assertFails("SELECT 1 FROM " + tables, SqlError.TOO_MANY_TABLES);
+  }
+
+  @Test
   void selectLimitAppliesOnlyToQueriesWithoutLimit() {
     database.selectLimit = 2;
     assertThat(database.run("SELECT id FROM stock")).hasSize(2);
@@ -128,7 +159,8 @@ class ExecutionTest {
 
   @Test
   void onlyStatementsThatRetainRowsNeedQueryMemory() {
-    database.resources = new QueryResources(PageLimits.DEFAULT, 40_000, 1 << 20);
+    database.resources =
+        new QueryResources(PageLimits.ON_REPLICAS, PageLimits.ON_PRIMARIES, 40_000, 1 << 20);
     assertThat(database.run("SELECT * FROM stock ORDER BY id")).hasSize(ROW_COUNT);
     assertThat(database.run("SELECT * FROM stock ORDER BY note DESC LIMIT 5")).hasSize(5);
     assertThat(database.run("SELECT id, MAX(note) FROM stock GROUP BY id")).hasSize(ROW_COUNT);
@@ -137,7 +169,8 @@ class ExecutionTest {
     assertFails("SELECT note FROM stock GROUP BY note", SqlError.QUERY_MEMORY_EXCEEDED);
     assertFails("SELECT COUNT(DISTINCT note) FROM stock", SqlError.QUERY_MEMORY_EXCEEDED);
 
-    database.resources = new QueryResources(PageLimits.DEFAULT, 1 << 20, 40_000);
+    database.resources =
+        new QueryResources(PageLimits.ON_REPLICAS, PageLimits.ON_PRIMARIES, 1 << 20, 40_000);
     assertFails("SELECT * FROM stock ORDER BY note", ClusterError.OVERLOADED);
   }
 

@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class IndexBuildTest {
   private static final int ROW_COUNT = 3000;
 
-  private final TestDatabase database = new TestDatabase(2, PageLimits.DEFAULT);
+  private final TestDatabase database = new TestDatabase(2, PageLimits.ON_REPLICAS);
   private final TestLoop builderLoop = new TestLoop();
   private final CompletableFuture<Long> outcome = new CompletableFuture<>();
 

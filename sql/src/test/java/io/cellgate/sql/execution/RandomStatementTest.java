@@ -33,7 +33,7 @@ class RandomStatementTest {
     random = new SplittableRandom(keysPerPage);
     TestDatabase optimized = new TestDatabase(3, new PageLimits(keysPerPage, 40 * keysPerPage));
     optimized.cluster.enableRestarts(keysPerPage);
-    TestDatabase reference = new TestDatabase(1, PageLimits.DEFAULT);
+    TestDatabase reference = new TestDatabase(1, PageLimits.ON_REPLICAS);
     List<String> statements = new ArrayList<>();
     for (String table : TABLES) {
       statements.add(

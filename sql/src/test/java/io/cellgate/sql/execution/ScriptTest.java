@@ -36,7 +36,7 @@ class ScriptTest {
       })
   void producesExpectedOutput(String name) throws IOException {
     Path path = DIRECTORY.resolve(name + ".txt");
-    String actual = runScript(path, new TestDatabase(SHARD_COUNT, PageLimits.DEFAULT));
+    String actual = runScript(path, new TestDatabase(SHARD_COUNT, PageLimits.ON_REPLICAS));
     if (Boolean.getBoolean("cellgate.rewrite")) {
       Files.writeString(path, actual);
     }
@@ -47,7 +47,7 @@ class ScriptTest {
   @ValueSource(strings = {"select", "join", "group", "write"})
   void producesSameOutputWithTinyPagesAndRestarts(String name) throws IOException {
     Path path = DIRECTORY.resolve(name + ".txt");
-    String expected = runScript(path, new TestDatabase(1, PageLimits.DEFAULT));
+    String expected = runScript(path, new TestDatabase(1, PageLimits.ON_REPLICAS));
     for (int keyCount : List.of(1, 2, 3, 7)) {
       TestDatabase database = new TestDatabase(1 + keyCount % 4, new PageLimits(keyCount, 100));
       database.cluster.enableRestarts(keyCount);

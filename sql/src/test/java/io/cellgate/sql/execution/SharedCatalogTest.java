@@ -33,7 +33,7 @@ import org.junit.jupiter.api.Test;
 
 /** The catalog and AUTO_INCREMENT counters, as a second router sees them. */
 class SharedCatalogTest {
-  private final TestDatabase database = new TestDatabase(3, PageLimits.DEFAULT);
+  private final TestDatabase database = new TestDatabase(3, PageLimits.ON_REPLICAS);
   private final CatalogCache otherCache = new CatalogCache();
   private final AutoIncrementAllocator otherAllocator = new AutoIncrementAllocator(otherCache);
 

@@ -60,7 +60,7 @@ final class TestDatabase implements StatementEnvironment {
 
   TestDatabase(int shardCount, PageLimits pageLimits) {
     cluster = new MemoryCluster(shardCount, new ProgramDecoder(), loop::execute);
-    resources = new QueryResources(pageLimits, MEMORY_BYTES, MEMORY_BYTES);
+    resources = new QueryResources(pageLimits, pageLimits, MEMORY_BYTES, MEMORY_BYTES);
   }
 
   /** Runs an autocommit statement and returns its rows, or one line of counts for a write. */
