@@ -40,6 +40,19 @@ public final class ClusterAdmin implements AutoCloseable {
     return new StatusAssembler(config, replies, isOperator).assembleStatus();
   }
 
+  /** Returns the status of those of {@code ids} that answer. */
+  public Map<String, ProcessStatus> getProcessStatuses(Collection<String> ids) {
+    Map<String, ProcessStatus> statuses = new LinkedHashMap<>();
+    client
+        .sendRequest(ids, new AdminRequest.GetStatus())
+        .forEach((id, reply) -> {
+          if (reply.status() != null) {
+            statuses.put(id, reply.status());
+          }
+        });
+    return statuses;
+  }
+
   /** Sends {@code request} to {@code ids}, and returns the error of each process that failed. */
   public Map<String, String> sendRequest(Collection<String> ids, AdminRequest request) {
     Map<String, String> errors = new LinkedHashMap<>();
@@ -76,6 +89,12 @@ public final class ClusterAdmin implements AutoCloseable {
   public void setLag(String id, Duration delay) {
     ProcessConfig process = config.getProcess(id);
     updateFaults(faults -> faults.withLag(process.id(), delay));
+  }
+
+  /** Adds {@code delay} to each fsync of a node's log. */
+  public void setSyncDelay(String nodeId, Duration delay) {
+    ProcessConfig node = config.getNode(nodeId);
+    updateFaults(faults -> faults.withSyncDelay(node.id(), delay));
   }
 
   public void healFaults() {

@@ -14,6 +14,7 @@ public record ProcessStatus(
     long cpuNanos,
     long residentBytes,
     long heapAfterGcBytes,
+    int threadCount,
     boolean draining,
     Map<String, Long> counters,
     ServerStatus server) {}

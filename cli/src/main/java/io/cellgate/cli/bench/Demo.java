@@ -71,7 +71,7 @@ public final class Demo {
     BenchmarkOptions options =
         BenchmarkOptions.createDefault(dataset, readRate, WARMUP, Duration.ofSeconds(END_SECOND));
     BenchCluster.limitClientThreads(options);
-    BenchmarkResult result = new Benchmark(target, options).run(this::cutOffSite, Map::of);
+    BenchmarkResult result = new Benchmark(target, options, this::cutOffSite).run(Map::of);
     printPhases(result);
     output.print(TextReport.formatChecks(result));
     output.flush();
@@ -89,7 +89,7 @@ public final class Demo {
             .filter(node -> node.site().equals(site) && node.role() == ClusterStatus.Role.PRIMARY)
             .count();
     admin.partitionSite(site);
-    control.setEvacuated(site, true);
+    control.setEvacuatedShare(site, 1);
     output.println(
         "  Cut off site %s, which had %s of the %s primaries. Its clients move to the other sites."
             .formatted(site, primaryCount, target.shardCount()));
@@ -99,7 +99,7 @@ public final class Demo {
     control.sleepUntilSecond(HEAL_SECOND);
     admin.healFaults();
     admin.waitUntilServing(TIMEOUT);
-    control.setEvacuated(site, false);
+    control.setEvacuatedShare(site, 0);
     output.println("  Reconnected site " + site + ". It has caught up, and its clients are back.");
   }
 

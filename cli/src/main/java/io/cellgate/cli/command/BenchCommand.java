@@ -4,7 +4,10 @@ import io.cellgate.cli.ClusterLocator;
 import io.cellgate.cli.CommandException;
 import io.cellgate.cli.admin.ClusterAdmin;
 import io.cellgate.cli.bench.BenchCluster;
+import io.cellgate.cli.bench.scenario.ScenarioOptions;
+import io.cellgate.cli.bench.scenario.ScenarioRun;
 import io.cellgate.cli.config.ClusterConfig;
+import io.cellgate.cli.local.ShutdownGuard;
 import io.cellgate.workload.bench.Benchmark;
 import io.cellgate.workload.bench.BenchmarkOptions;
 import io.cellgate.workload.bench.Scenario;
@@ -12,6 +15,7 @@ import io.cellgate.workload.client.Target;
 import io.cellgate.workload.marketplace.Dataset;
 import io.cellgate.workload.marketplace.Loader;
 import io.cellgate.workload.report.BenchmarkResult;
+import io.cellgate.workload.report.ServerUsage;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.sql.SQLException;
@@ -21,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -36,6 +41,10 @@ import picocli.CommandLine.Spec;
     subcommands = BenchMergeCommand.class)
 final class BenchCommand implements Callable<Integer> {
   private static final Duration SERVING_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration DEFAULT_DURATION = Duration.ofSeconds(60);
+
+  /** A fault slows some requests, and those behind them must not queue in the client. */
+  private static final double SCENARIO_CONNECTION_FACTOR = 4;
 
   @Spec private CommandSpec spec;
   @Mixin private ClusterLocator locator;
@@ -50,9 +59,8 @@ final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--duration",
       paramLabel = "DURATION",
-      defaultValue = "60s",
-      description = "How long to measure.")
-  private Duration duration;
+      description = "How long to measure. Default: 60s, or until 50 s after a scenario's fault.")
+  private @Nullable Duration duration;
 
   @Option(
       names = "--warmup",
@@ -86,9 +94,11 @@ final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--connection-factor",
       paramLabel = "X",
-      defaultValue = "1",
-      description = "Multiplies the number of connections, which follows from the rate.")
-  private double connectionFactor;
+      description =
+          "Multiplies the number of connections, which follows from the rate. Default: 1, or 4 with a scenario.")
+  private @Nullable Double connectionFactor;
+
+  @Mixin private BenchScenarioOptions scenarioOptions;
 
   @Mixin private DriverOptions driverOptions;
 
@@ -124,7 +134,7 @@ final class BenchCommand implements Callable<Integer> {
     if (loadOnly && skipLoad) {
       throw new CommandException("--load-only and --skip-load exclude each other");
     }
-    reportOptions.checkOutputFile();
+    reportOptions.checkOutputFiles();
     ClusterConfig config = locator.loadConfig();
     try (ClusterAdmin admin = new ClusterAdmin(config)) {
       runBenchmark(config, admin);
@@ -137,18 +147,28 @@ final class BenchCommand implements Callable<Integer> {
   private void runBenchmark(ClusterConfig config, ClusterAdmin admin)
       throws SQLException, IOException, InterruptedException {
     Dataset dataset = new Dataset(buyerCount, clientIndex, clientCount);
+    ScenarioOptions fault = scenarioOptions.createOptions(duration);
+    if (fault != null && (clientCount > 1 || sites != null || loadOnly)) {
+      throw new CommandException("--scenario excludes --client-count, --site and --load-only");
+    }
+    Duration defaultDuration =
+        fault == null ? DEFAULT_DURATION : Duration.ofSeconds(fault.endSecond());
     BenchmarkOptions options =
         new BenchmarkOptions(
             dataset,
             readRate,
             warmup,
-            duration,
+            Objects.requireNonNullElse(duration, defaultDuration),
             requestTimeout,
             Objects.requireNonNullElse(sites, List.of()),
-            connectionFactor,
+            Objects.requireNonNullElse(
+                connectionFactor, fault == null ? 1 : SCENARIO_CONNECTION_FACTOR),
             startTime);
     Target target = driverOptions.createTarget(config);
-    Benchmark benchmark = new Benchmark(target, options);
+    ScenarioRun scenario =
+        fault == null ? null : new ScenarioRun(fault, options, target, config, admin);
+    Benchmark benchmark =
+        new Benchmark(target, options, scenario == null ? Scenario.NONE : scenario);
     if (clientIndex == 0) {
       admin.waitUntilServing(SERVING_TIMEOUT);
     }
@@ -162,13 +182,28 @@ final class BenchCommand implements Callable<Integer> {
     }
     if (!loadOnly) {
       progress.println(
-          "Running for " + warmup.plus(duration).toSeconds() + " s, then reconciling...");
+          "Running for " + warmup.plus(options.duration()).toSeconds() + " s, then reconciling...");
       BenchCluster.limitClientThreads(options);
+      Supplier<Map<String, ServerUsage>> usage =
+          () -> clientIndex == 0 ? BenchCluster.getUsage(admin.getStatus()) : Map.of();
       BenchmarkResult result =
-          benchmark.run(
-              Scenario.NONE,
-              () -> clientIndex == 0 ? BenchCluster.getUsage(admin.getStatus()) : Map.of());
-      reportOptions.report(result, spec.commandLine().getOut());
+          scenario == null ? benchmark.run(usage) : runScenario(scenario, benchmark, usage);
+      reportOptions.report(
+          result,
+          scenario == null ? null : scenario.createReport(result),
+          spec.commandLine().getOut());
+    }
+  }
+
+  private static BenchmarkResult runScenario(
+      ScenarioRun scenario, Benchmark benchmark, Supplier<Map<String, ServerUsage>> usage)
+      throws SQLException, InterruptedException {
+    ShutdownGuard guard = new ShutdownGuard();
+    try {
+      scenario.prepare();
+      return benchmark.run(usage);
+    } finally {
+      guard.closeAfter(scenario::restoreCluster);
     }
   }
 }

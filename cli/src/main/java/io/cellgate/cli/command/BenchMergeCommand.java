@@ -37,7 +37,7 @@ final class BenchMergeCommand implements Callable<Integer> {
         throw new CommandException("cannot merge " + file + ": " + e.getMessage(), e);
       }
     }
-    reportOptions.report(requireNonNull(merged), spec.commandLine().getOut());
+    reportOptions.report(requireNonNull(merged), null, spec.commandLine().getOut());
     return 0;
   }
 }

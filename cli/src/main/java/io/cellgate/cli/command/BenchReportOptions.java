@@ -3,6 +3,8 @@ package io.cellgate.cli.command;
 import io.cellgate.cli.CommandException;
 import io.cellgate.workload.report.BenchmarkResult;
 import io.cellgate.workload.report.JsonReport;
+import io.cellgate.workload.report.ScenarioReport;
+import io.cellgate.workload.report.SvgReport;
 import io.cellgate.workload.report.TextReport;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -22,22 +24,38 @@ final class BenchReportOptions {
       description = "Also write the JSON, which has a per-second timeline, to FILE.")
   private @Nullable Path outputFile;
 
+  @Option(
+      names = "--plot",
+      paramLabel = "FILE",
+      description = "Also plot the per-second timeline, as an SVG image.")
+  private @Nullable Path plotFile;
+
   /** Fails before a long run rather than after it. */
-  void checkOutputFile() {
-    if (outputFile == null) {
+  void checkOutputFiles() {
+    checkWritable("--output", outputFile);
+    checkWritable("--plot", plotFile);
+  }
+
+  private static void checkWritable(String option, @Nullable Path file) {
+    if (file == null) {
       return;
     }
-    Path directory = outputFile.toAbsolutePath().getParent();
-    if (Files.isDirectory(outputFile) || directory == null || !Files.isWritable(directory)) {
-      throw new CommandException("--output " + outputFile + " is not a file that can be written");
+    Path directory = file.toAbsolutePath().getParent();
+    if (Files.isDirectory(file) || directory == null || !Files.isWritable(directory)) {
+      throw new CommandException(option + " " + file + " is not a file that can be written");
     }
   }
 
   /** Reports {@code result}, then fails if it has a wrong answer. */
-  void report(BenchmarkResult result, PrintWriter output) throws IOException {
-    output.println(json ? JsonReport.format(result) : TextReport.format(result).strip());
+  void report(BenchmarkResult result, @Nullable ScenarioReport scenario, PrintWriter output)
+      throws IOException {
+    output.println(
+        json ? JsonReport.format(result, scenario) : TextReport.format(result, scenario).strip());
     if (outputFile != null) {
-      Files.writeString(outputFile, JsonReport.format(result));
+      Files.writeString(outputFile, JsonReport.format(result, scenario));
+    }
+    if (plotFile != null) {
+      Files.writeString(plotFile, SvgReport.format(result, scenario));
     }
     if (result.getWrongAnswerCount() > 0) {
       throw new CommandException("wrong answers: " + result.getWrongAnswerCount());

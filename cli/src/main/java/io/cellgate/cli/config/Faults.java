@@ -14,8 +14,11 @@ import java.util.TreeSet;
  *
  * @param lagNanosById a node's apply delay, or a router's delay between PREPARE and RESOLVE
  */
-public record Faults(Set<String> partitionedSites, Map<String, Long> lagNanosById) {
-  public static final Faults NONE = new Faults(Set.of(), Map.of());
+public record Faults(
+    Set<String> partitionedSites,
+    Map<String, Long> lagNanosById,
+    Map<String, Long> syncDelayNanosById) {
+  public static final Faults NONE = new Faults(Set.of(), Map.of(), Map.of());
 
   public static Path getFile(ClusterConfig config) {
     return config
@@ -34,12 +37,21 @@ public record Faults(Set<String> partitionedSites, Map<String, Long> lagNanosByI
   public Faults withPartition(String site) {
     Set<String> sites = new TreeSet<>(partitionedSites);
     sites.add(site);
-    return new Faults(sites, lagNanosById);
+    return new Faults(sites, lagNanosById, syncDelayNanosById);
   }
 
   public Faults withLag(String id, Duration delay) {
-    Map<String, Long> lags = new TreeMap<>(lagNanosById);
-    lags.put(id, delay.toNanos());
-    return new Faults(partitionedSites, lags);
+    return new Faults(partitionedSites, putDelay(lagNanosById, id, delay), syncDelayNanosById);
+  }
+
+  public Faults withSyncDelay(String id, Duration delay) {
+    return new Faults(partitionedSites, lagNanosById, putDelay(syncDelayNanosById, id, delay));
+  }
+
+  private static Map<String, Long> putDelay(
+      Map<String, Long> nanosById, String id, Duration delay) {
+    Map<String, Long> updated = new TreeMap<>(nanosById);
+    updated.put(id, delay.toNanos());
+    return updated;
   }
 }

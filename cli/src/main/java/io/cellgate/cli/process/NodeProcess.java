@@ -85,7 +85,7 @@ public final class NodeProcess {
     Engine engine = null;
     Throwable cause;
     try {
-      Disk logDisk = new FileSystemDisk(stateDirectory.resolve("log"));
+      DelayedDisk logDisk = new DelayedDisk(new FileSystemDisk(stateDirectory.resolve("log")));
       engine =
           RocksEngine.open(
               stateDirectory.resolve("engine"),
@@ -112,7 +112,7 @@ public final class NodeProcess {
   }
 
   private Throwable serveUntilDamaged(
-      NettyEventLoop loop, Disk logDisk, Engine engine, BlockingQueue<Throwable> damage)
+      NettyEventLoop loop, DelayedDisk logDisk, Engine engine, BlockingQueue<Throwable> damage)
       throws IOException, InterruptedException {
     Topology topology = context.config().getTopology();
     NodeSpec spec = context.process().toNodeSpec();
@@ -142,7 +142,7 @@ public final class NodeProcess {
     // The log now records the creation. From here on, an empty disk is a lost one.
     DurableFiles.deleteTree(creationMarker);
     ProcessController controller =
-        new ProcessController(context, loop, new NodeServer(node), Map.of(loop, network));
+        new ProcessController(context, loop, new NodeServer(node, logDisk), Map.of(loop, network));
     Supervisor supervisor = new Supervisor(context, controller);
     supervisor.startListening(loop, network, Map.of());
     while (true) {

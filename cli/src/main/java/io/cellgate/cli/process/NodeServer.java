@@ -5,7 +5,7 @@ import io.cellgate.node.NodeStatus;
 import io.cellgate.node.ShardNode;
 
 /** A {@link ShardNode} under admin control. */
-record NodeServer(ShardNode node) implements Server {
+record NodeServer(ShardNode node, DelayedDisk logDisk) implements Server {
   @Override
   public ServerStatus getStatus() {
     NodeStatus status = node.getStatus();

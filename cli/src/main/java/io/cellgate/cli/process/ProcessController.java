@@ -61,6 +61,7 @@ final class ProcessController {
         ResourceUsage.getCpuNanos(),
         ResourceUsage.getResidentBytes(),
         ResourceUsage.getHeapAfterGcBytes(),
+        ResourceUsage.getThreadCount(),
         draining,
         context.counters().getValues(),
         getServerStatus());
@@ -110,6 +111,10 @@ final class ProcessController {
     context.membership().links().setPartitionedSites(faults.partitionedSites());
     long lagNanos = faults.lagNanosById().getOrDefault(context.process().id(), 0L);
     loop.execute(() -> server.setLag(lagNanos));
+    if (server instanceof NodeServer node) {
+      node.logDisk()
+          .setSyncDelay(faults.syncDelayNanosById().getOrDefault(context.process().id(), 0L));
+    }
   }
 
   private void setDraining(boolean newDraining) {
@@ -133,7 +138,7 @@ final class ProcessController {
   }
 
   private void executeOnNode(Consumer<ShardNode> action) {
-    if (!(server instanceof NodeServer(ShardNode node))) {
+    if (!(server instanceof NodeServer(ShardNode node, DelayedDisk _))) {
       throw new CommandException("this request is for nodes only");
     }
     loop.execute(() -> action.accept(node));

@@ -18,6 +18,10 @@ final class ResourceUsage {
     return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos();
   }
 
+  static int getThreadCount() {
+    return ManagementFactory.getThreadMXBean().getThreadCount();
+  }
+
   static long getResidentBytes() {
     try {
       return Files.readAllLines(PROCESS_STATUS_FILE).stream()

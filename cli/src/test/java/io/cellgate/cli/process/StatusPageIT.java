@@ -211,6 +211,6 @@ class StatusPageIT {
   }
 
   private static ProcessStatus createProcess(NodeStatus state, Map<String, Long> counters) {
-    return new ProcessStatus(1, 0, 0, 0, false, counters, new ServerStatus("", state, null));
+    return new ProcessStatus(1, 0, 0, 0, 1, false, counters, new ServerStatus("", state, null));
   }
 }

@@ -32,7 +32,7 @@ import java.util.stream.Stream;
 /** One open-loop run of the marketplace workload on a loaded dataset, with every answer checked. */
 public final class Benchmark {
   private static final int SAMPLE_INTERVAL_SECONDS = 5;
-  private static final int SPARE_CONNECTION_COUNT = 4;
+
   private static final int MAX_CONNECTION_COUNT = 100_000;
   private static final int PARALLEL_CONNECT_COUNT = 16;
 
@@ -42,11 +42,13 @@ public final class Benchmark {
   private final RouterSelector routerSelector;
   private final TimelineRecorder timeline = new TimelineRecorder();
   private final ServerSampler serverSampler = new ServerSampler();
-  private final List<String> sites;
+
   private final double readRate;
+  private final Scenario scenario;
+  private final List<RequestStream> streams;
   private Duration clientCpuTime = Duration.ZERO;
 
-  public Benchmark(Target target, BenchmarkOptions options) {
+  public Benchmark(Target target, BenchmarkOptions options, Scenario scenario) {
     List<String> routerSites =
         target.routers().stream().map(RouterAddress::site).distinct().toList();
     if (!routerSites.containsAll(options.sites())) {
@@ -57,10 +59,22 @@ public final class Benchmark {
     this.options = options;
     this.checker = new Checker(target, options.dataset());
     this.routerSelector = new RouterSelector(target.routers());
-    this.sites = options.sites().isEmpty() ? routerSites : options.sites();
+    List<String> sites = options.sites().isEmpty() ? routerSites : options.sites();
     this.readRate = options.computeLocalReadRate();
-    long connectionCount =
-        Stream.of(RequestClass.values()).mapToLong(this::getConnectionCount).sum() * sites.size();
+    this.scenario = scenario;
+    StreamFactory factory =
+        new StreamFactory(
+            sites,
+            target.shardCount(),
+            options.connectionFactor(),
+            options.warmup().negated(),
+            options.duration());
+    this.streams =
+        Stream.concat(
+                factory.createMarketplace(readRate).stream(),
+                scenario.createStreams(factory).stream())
+            .toList();
+    long connectionCount = streams.stream().mapToLong(RequestStream::connectionCount).sum();
     if (connectionCount > MAX_CONNECTION_COUNT) {
       throw new IllegalArgumentException(
           "this rate needs %s connections, but one client machine is limited to %s"
@@ -74,10 +88,11 @@ public final class Benchmark {
    * @param serverUsage returns the usage of each reachable server process, by a key that changes
    *     when the process restarts
    */
-  public BenchmarkResult run(Scenario scenario, Supplier<Map<String, ServerUsage>> serverUsage)
+  public BenchmarkResult run(Supplier<Map<String, ServerUsage>> serverUsage)
       throws SQLException, InterruptedException {
     // About one second of cross-shard writes: in flight, in doubt and just committed.
-    int crossShardCapacity = 1 + (int) (getRate(RequestClass.CROSS_SHARD_WRITE) * sites.size());
+    int crossShardCapacity =
+        1 + (int) Mix.getRate(RequestClass.CROSS_SHARD_WRITE, readRate, target.shardCount());
     RunContext context =
         new RunContext(
             options,
@@ -93,7 +108,7 @@ public final class Benchmark {
         () -> {
           try {
             connectClients(clients);
-            events.addAll(runClients(clients, scenario, serverUsage));
+            events.addAll(runClients(clients, serverUsage));
           } finally {
             clients.forEach(Client::close);
           }
@@ -107,16 +122,12 @@ public final class Benchmark {
     return () -> routerSelector.monitorRouter(router, target.connectionFactory());
   }
 
-  /** Gives each class in each site its own schedule and connections, so none delays another. */
   private List<Client> createClients(RunContext context) {
     List<Client> clients = new ArrayList<>();
-    for (String site : sites) {
-      for (RequestClass requestClass : RequestClass.values()) {
-        ArrivalSchedule schedule =
-            new ArrivalSchedule(getRate(requestClass), -options.warmup().toNanos());
-        for (int i = 0; i < getConnectionCount(requestClass); i++) {
-          clients.add(new Client(context, requestClass, site, clients.size(), schedule));
-        }
+    for (RequestStream stream : streams) {
+      ArrivalSchedule schedule = new ArrivalSchedule(stream.rate(), stream.start().toNanos());
+      for (int i = 0; i < stream.connectionCount(); i++) {
+        clients.add(new Client(context, stream, clients.size(), schedule));
       }
     }
     return clients;
@@ -135,7 +146,7 @@ public final class Benchmark {
   }
 
   private List<Event> runClients(
-      List<Client> clients, Scenario scenario, Supplier<Map<String, ServerUsage>> serverUsage)
+      List<Client> clients, Supplier<Map<String, ServerUsage>> serverUsage)
       throws SQLException, InterruptedException {
     RunClock clock =
         new RunClock(System.nanoTime() + getStartDelay().plus(options.warmup()).toNanos());
@@ -143,7 +154,7 @@ public final class Benchmark {
     List<Tasks.Task> tasks = new ArrayList<>();
     clients.forEach(client -> tasks.add(() -> client.run(clock)));
     tasks.add(() -> scenario.run(control));
-    tasks.add(() -> sampleUsage(clock, serverUsage));
+    tasks.add(() -> Tasks.runOnPlatformThreads(List.of(() -> sampleUsage(clock, serverUsage))));
     Tasks.runAll(tasks, List.of());
     return control.getEvents();
   }
@@ -193,16 +204,6 @@ public final class Benchmark {
         reconciledCounts,
         serverSampler.getSamples().stream().filter(sample -> sample.processCount() > 0).toList(),
         events);
-  }
-
-  /** Returns this machine's requests per second of {@code requestClass} in each of its sites. */
-  private double getRate(RequestClass requestClass) {
-    return Mix.getRate(requestClass, readRate, target.shardCount()) / sites.size();
-  }
-
-  private int getConnectionCount(RequestClass requestClass) {
-    double busyCount = getRate(requestClass) * Mix.getProvisionedLatencySeconds(requestClass);
-    return (int) Math.ceil((busyCount + SPARE_CONNECTION_COUNT) * options.connectionFactor());
   }
 
   private static Duration getProcessCpuTime() {

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.cellgate.workload.client.Retries;
 import io.cellgate.workload.client.RouterAddress;
 import io.cellgate.workload.report.Interval;
-import io.cellgate.workload.report.RequestClass;
 import java.sql.SQLException;
 import java.sql.SQLTimeoutException;
 import java.time.Duration;
@@ -13,31 +12,24 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** One connection and its virtual thread. It sends requests of one class from one site. */
+/** One connection and its virtual thread. It sends requests of one stream. */
 final class Client implements AutoCloseable {
   private final RunContext context;
-  private final RequestClass requestClass;
-  private final String site;
+  private final RequestStream stream;
   private final int clientNumber;
   private final ArrivalSchedule schedule;
   private @Nullable RequestExecutor executor;
 
-  Client(
-      RunContext context,
-      RequestClass requestClass,
-      String site,
-      int clientNumber,
-      ArrivalSchedule schedule) {
+  Client(RunContext context, RequestStream stream, int clientNumber, ArrivalSchedule schedule) {
     this.context = context;
-    this.requestClass = requestClass;
-    this.site = site;
+    this.stream = stream;
     this.clientNumber = clientNumber;
     this.schedule = schedule;
   }
 
   /** Returns a connection to the router that this client should use now. */
   RequestExecutor connect() throws SQLException {
-    RouterAddress router = context.routerSelector().selectRouter(site, clientNumber);
+    RouterAddress router = context.routerSelector().selectRouter(stream.site(), clientNumber);
     if (executor == null || !executor.getRouter().equals(router)) {
       close();
       executor = RequestExecutor.connect(context, router);
@@ -45,16 +37,16 @@ final class Client implements AutoCloseable {
     return executor;
   }
 
-  /** Sends requests until the schedule passes the end of the run. */
+  /** Sends requests until the schedule passes the end of the stream. */
   void run(RunClock clock) throws InterruptedException {
     RandomGenerator random = new SplittableRandom();
-    long endNanos = context.options().duration().toNanos();
+    long endNanos = stream.end().toNanos();
     for (long startNanos = schedule.claimArrivalNanos(random);
         startNanos < endNanos;
         startNanos = schedule.claimArrivalNanos(random)) {
       clock.sleepUntil(startNanos);
       int second = Math.toIntExact(Math.floorDiv(startNanos, SECONDS.toNanos(1)));
-      Interval.Key key = new Interval.Key(second, requestClass, site);
+      Interval.Key key = new Interval.Key(second, stream.requestClass(), stream.site());
       try {
         // A request that waited too long for a connection is dropped, which bounds the backlog.
         requireWithinTimeout(clock.getElapsedNanos() - startNanos);
@@ -63,7 +55,7 @@ final class Client implements AutoCloseable {
         requireWithinTimeout(latencyNanos);
         context.timeline().recordSuccess(key, selectCount, latencyNanos);
       } catch (SQLException e) {
-        context.timeline().recordError(key, e);
+        context.timeline().recordError(key, e, clock.getElapsedNanos() - startNanos);
       }
     }
   }
@@ -91,7 +83,7 @@ final class Client implements AutoCloseable {
   private int executeRequest() throws SQLException {
     RequestExecutor connected = connect();
     try {
-      return connected.executeRequest(requestClass);
+      return stream.request().execute(connected);
     } catch (SQLException e) {
       if (!connected.getSession().recoverFromError()) {
         close();

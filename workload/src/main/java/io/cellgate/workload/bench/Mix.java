@@ -1,12 +1,21 @@
 package io.cellgate.workload.bench;
 
 import io.cellgate.workload.report.RequestClass;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /** The marketplace's request mix. A read is one SELECT statement. */
 final class Mix {
+  static final List<RequestClass> CLASSES =
+      List.of(
+          RequestClass.POINT_READ,
+          RequestClass.READ_TRANSACTION,
+          RequestClass.TOKEN_READ,
+          RequestClass.SINGLE_SHARD_WRITE,
+          RequestClass.CROSS_SHARD_WRITE);
+
   /** The two rows of a cross-shard transaction, which every read-only transaction reads. */
   static final int MIN_TRANSACTION_KEY_COUNT = 2;
 
@@ -43,16 +52,17 @@ final class Mix {
       case TOKEN_READ -> tokenRate;
       case SINGLE_SHARD_WRITE -> writeRate - paymentRate;
       case CROSS_SHARD_WRITE -> paymentRate;
+      case FILTERED_READ, WAITING_READ, HOT_ROW_WRITE -> 0;
     };
   }
 
   /** Returns the mean latency up to which a class's connections keep up with its rate. */
   static double getProvisionedLatencySeconds(RequestClass requestClass) {
     return switch (requestClass) {
-      case POINT_READ -> 0.01;
+      case POINT_READ, FILTERED_READ -> 0.01;
       case READ_TRANSACTION -> 0.04;
-      case TOKEN_READ -> 0.1;
-      case SINGLE_SHARD_WRITE -> 0.25;
+      case TOKEN_READ, WAITING_READ -> 0.1;
+      case SINGLE_SHARD_WRITE, HOT_ROW_WRITE -> 0.25;
       case CROSS_SHARD_WRITE -> 1;
     };
   }

@@ -18,6 +18,7 @@ import io.cellgate.workload.report.RequestClass;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 
@@ -89,7 +90,33 @@ final class RequestExecutor {
         payOrRefund();
         yield 0;
       }
+      case FILTERED_READ, WAITING_READ, HOT_ROW_WRITE ->
+          throw new IllegalArgumentException(requestClass + " is not a marketplace request class");
     };
+  }
+
+  int readFilteredRow(LongPredicate keyFilter) throws SQLException {
+    long key = keys.drawKey(random);
+    while (!keyFilter.test(key)) {
+      key = keys.drawKey(random);
+    }
+    readRows(drawTable(), key);
+    return 1;
+  }
+
+  /** Any answer is wrong: it reflects less than {@code token} demands. */
+  int readWithUnreachedToken(String token) throws SQLException {
+    VersionedTable table = drawTable();
+    checker
+        .getVersionChecker(table)
+        .checkToken(
+            session.readRowWithToken(table, keys.drawKey(random), token), Integer.MAX_VALUE);
+    return 1;
+  }
+
+  int updateHotRow() throws SQLException {
+    updateRow(VersionedTable.LISTINGS, keys.getOwnedRange().first());
+    return 0;
   }
 
   /** Makes the writes that the first token reads and read-only transactions refer to. */
@@ -139,8 +166,10 @@ final class RequestExecutor {
   }
 
   private void updateRow() throws SQLException {
-    VersionedTable table = drawTable();
-    long key = keys.drawKey(random);
+    updateRow(drawTable(), keys.drawKey(random));
+  }
+
+  private void updateRow(VersionedTable table, long key) throws SQLException {
     VersionChecker versionChecker = checker.getVersionChecker(table);
     int minVersion = versionChecker.recordUpdateStart(key);
     int rowCount;

@@ -12,7 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Assigns clients to routers as a load balancer would: to their own site while it has a usable
@@ -22,10 +22,17 @@ final class RouterSelector {
   private static final Duration PING_INTERVAL = Duration.ofMillis(100);
   private static final int PING_TIMEOUT_SECONDS = 2;
 
+  /**
+   * Clients are evacuated in this many groups. It is prime, so each group spreads over all routers.
+   */
+  private static final int GROUP_COUNT = 31;
+
   private final List<RouterAddress> routers;
   private final Set<RouterAddress> unreachableRouters = new HashSet<>();
-  private final Set<String> evacuatedSites = new HashSet<>();
-  private volatile Map<String, List<RouterAddress>> candidatesBySite = Map.of();
+  private final Map<String, Double> evacuatedShares = new HashMap<>();
+
+  /** Per site, the routers of each group of clients. */
+  private volatile Map<String, List<List<RouterAddress>>> candidatesBySite = Map.of();
 
   RouterSelector(List<RouterAddress> routers) {
     this.routers = routers;
@@ -33,16 +40,20 @@ final class RouterSelector {
   }
 
   RouterAddress selectRouter(String site, int clientNumber) {
-    List<RouterAddress> candidates = requireNonNull(candidatesBySite.get(site));
+    List<RouterAddress> candidates =
+        requireNonNull(candidatesBySite.get(site)).get(clientNumber % GROUP_COUNT);
     return candidates.get(clientNumber % candidates.size());
   }
 
-  synchronized void setEvacuated(String site, boolean evacuated) {
-    setMembership(evacuatedSites, site, evacuated);
+  synchronized void setEvacuatedShare(String site, double share) {
+    evacuatedShares.put(site, share);
+    updateCandidates();
   }
 
   synchronized void setReachable(RouterAddress router, boolean reachable) {
-    setMembership(unreachableRouters, router, !reachable);
+    if (reachable ? unreachableRouters.remove(router) : unreachableRouters.add(router)) {
+      updateCandidates();
+    }
   }
 
   /** Pings {@code router} until the thread is interrupted. */
@@ -63,22 +74,29 @@ final class RouterSelector {
     }
   }
 
-  private <T> void setMembership(Set<T> set, T element, boolean member) {
-    if (member ? set.add(element) : set.remove(element)) {
-      updateCandidates();
+  private void updateCandidates() {
+    Map<String, List<List<RouterAddress>>> bySite = new HashMap<>();
+    for (RouterAddress router : routers) {
+      bySite.computeIfAbsent(
+          router.site(),
+          site ->
+              IntStream.range(0, GROUP_COUNT)
+                  .mapToObj(group -> findCandidates(site, group))
+                  .toList());
     }
+    candidatesBySite = bySite;
   }
 
-  private void updateCandidates() {
+  private List<RouterAddress> findCandidates(String site, int group) {
     List<RouterAddress> usableRouters =
         routers.stream()
             .filter(router -> !unreachableRouters.contains(router))
-            .filter(router -> !evacuatedSites.contains(router.site()))
+            .filter(
+                router -> group >= GROUP_COUNT * evacuatedShares.getOrDefault(router.site(), 0.0))
             .toList();
     List<RouterAddress> candidates = usableRouters.isEmpty() ? routers : usableRouters;
-    Map<String, List<RouterAddress>> bySite =
-        new HashMap<>(candidates.stream().collect(Collectors.groupingBy(RouterAddress::site)));
-    routers.forEach(router -> bySite.putIfAbsent(router.site(), candidates));
-    candidatesBySite = bySite;
+    List<RouterAddress> localRouters =
+        candidates.stream().filter(router -> router.site().equals(site)).toList();
+    return localRouters.isEmpty() ? candidates : localRouters;
   }
 }

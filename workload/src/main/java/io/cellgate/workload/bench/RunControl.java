@@ -22,17 +22,23 @@ public final class RunControl {
     clock.sleepUntil(SECONDS.toNanos(second));
   }
 
+  /** Returns the time since the warmup ended. */
+  public double getElapsedSeconds() {
+    return clock.getElapsedSeconds();
+  }
+
   /** Adds an event to the result, at the current time. */
   public void recordEvent(String description) {
     events.add(new Event(clock.getElapsedSeconds(), description));
   }
 
   /**
-   * Moves a site's clients to the other sites, or back. Clients leave a router that stops answering
-   * pings by themselves, but a partitioned router still answers its own site.
+   * Sends {@code share} of a site's clients, from 0 to 1, to the other sites. Clients leave a
+   * router that stops answering pings by themselves, but a partitioned router still answers its own
+   * site.
    */
-  public void setEvacuated(String site, boolean evacuated) {
-    routerSelector.setEvacuated(site, evacuated);
+  public void setEvacuatedShare(String site, double share) {
+    routerSelector.setEvacuatedShare(site, share);
   }
 
   List<Event> getEvents() {

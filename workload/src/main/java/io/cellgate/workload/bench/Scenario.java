@@ -1,8 +1,15 @@
 package io.cellgate.workload.bench;
 
+import java.util.List;
+
 /** What happens to the cluster during a run. The final state is reconciled after it returns. */
 public interface Scenario {
   Scenario NONE = _ -> {};
+
+  /** Returns the traffic that runs besides the marketplace's. */
+  default List<RequestStream> createStreams(StreamFactory streams) {
+    return List.of();
+  }
 
   /** Runs on its own thread from the start of the warmup. An exception aborts the run. */
   void run(RunControl control) throws Exception;

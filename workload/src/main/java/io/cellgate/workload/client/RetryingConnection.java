@@ -42,6 +42,13 @@ public final class RetryingConnection implements AutoCloseable {
     });
   }
 
+  public void execute(String sql) throws SQLException, InterruptedException {
+    run(connected -> {
+      Statements.execute(connected, sql);
+      return true;
+    });
+  }
+
   private Connection getConnection() throws SQLException {
     if (connection == null) {
       connection =

@@ -25,7 +25,18 @@ public final class Tasks {
    */
   public static void runAll(List<Task> tasks, List<Task> backgroundTasks)
       throws SQLException, InterruptedException {
-    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+    runAll(Thread.ofVirtual(), tasks, backgroundTasks);
+  }
+
+  /** As {@link #runAll}, for tasks that compute or block in ways that occupy a carrier thread. */
+  public static void runOnPlatformThreads(List<Task> tasks)
+      throws SQLException, InterruptedException {
+    runAll(Thread.ofPlatform(), tasks, List.of());
+  }
+
+  private static void runAll(Thread.Builder threads, List<Task> tasks, List<Task> backgroundTasks)
+      throws SQLException, InterruptedException {
+    try (ExecutorService executor = Executors.newThreadPerTaskExecutor(threads.factory())) {
       CompletionService<Boolean> completions = new ExecutorCompletionService<>(executor);
       try {
         tasks.forEach(task -> submitTask(completions, task, true));

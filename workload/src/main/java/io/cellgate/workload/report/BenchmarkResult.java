@@ -6,9 +6,11 @@ import io.cellgate.workload.marketplace.OrderEvent;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -40,6 +42,17 @@ public record BenchmarkResult(
   public RequestSummary summarizeRequests(Predicate<Interval.Key> filter) {
     return RequestSummary.summarize(
         intervals.stream().filter(interval -> filter.test(interval.key())).toList());
+  }
+
+  /** As {@link #summarizeRequests}, for each second that has such a request. */
+  public NavigableMap<Integer, RequestSummary> summarizeSeconds(Predicate<Interval.Key> filter) {
+    return intervals.stream()
+        .filter(interval -> filter.test(interval.key()))
+        .collect(
+            Collectors.groupingBy(
+                interval -> interval.key().second(),
+                TreeMap::new,
+                Collectors.collectingAndThen(Collectors.toList(), RequestSummary::summarize)));
   }
 
   /** Combines this with the result of other client machines in the same run. */

@@ -9,7 +9,12 @@ package io.cellgate.workload.report;
  * @param latencyMicros the encoded histogram of the successful requests
  */
 public record Interval(
-    Key key, long selectCount, long refusedCount, long failedCount, byte[] latencyMicros) {
+    Key key,
+    long selectCount,
+    long refusedCount,
+    long failedCount,
+    byte[] latencyMicros,
+    byte[] refusalLatencyMicros) {
   /** {@code site} is the clients' own site, even after they have moved to another's router. */
   public record Key(int second, RequestClass requestClass, String site) {}
 }

@@ -11,10 +11,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The JSON form of a result: a summary, a per-second timeline, and the raw data for merging. */
 public final class JsonReport {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final ObjectMapper MAPPER =
       JsonMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -22,15 +23,21 @@ public final class JsonReport {
           .build();
 
   record Document(
-      int formatVersion, Summary summary, List<TimelineRow> timeline, BenchmarkResult result) {}
+      int formatVersion,
+      Summary summary,
+      @Nullable ScenarioReport scenario,
+      List<TimelineRow> timeline,
+      BenchmarkResult result) {}
 
   record TimelineRow(int second, RequestClass requestClass, String site, RequestSummary requests) {}
 
   private JsonReport() {}
 
-  public static String format(BenchmarkResult result) throws JsonProcessingException {
+  public static String format(BenchmarkResult result, @Nullable ScenarioReport scenario)
+      throws JsonProcessingException {
     return MAPPER.writeValueAsString(
-        new Document(FORMAT_VERSION, Summary.compute(result), createTimeline(result), result));
+        new Document(
+            FORMAT_VERSION, Summary.compute(result), scenario, createTimeline(result), result));
   }
 
   public static BenchmarkResult parse(String json) throws JsonProcessingException {

@@ -6,7 +6,12 @@ public enum RequestClass {
   READ_TRANSACTION("read-only transaction", true),
   TOKEN_READ("token read", true),
   SINGLE_SHARD_WRITE("single-shard write", false),
-  CROSS_SHARD_WRITE("cross-shard write", false);
+  CROSS_SHARD_WRITE("cross-shard write", false),
+
+  /** The remaining classes occur only in scenarios. */
+  FILTERED_READ("read of other shards", true),
+  WAITING_READ("unreached token read", true),
+  HOT_ROW_WRITE("hot row write", false);
 
   private final String label;
   private final boolean read;

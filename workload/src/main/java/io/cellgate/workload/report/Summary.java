@@ -37,7 +37,9 @@ public record Summary(
     double writeCount = 0;
     for (RequestClass requestClass : RequestClass.values()) {
       RequestSummary requests = result.summarizeRequests(key -> key.requestClass() == requestClass);
-      classes.put(requestClass, requests);
+      if (requests.successCount() + requests.refusedCount() + requests.failedCount() > 0) {
+        classes.put(requestClass, requests);
+      }
       readCount += requests.selectCount();
       writeCount += requestClass.isRead() ? 0 : requests.successCount();
     }

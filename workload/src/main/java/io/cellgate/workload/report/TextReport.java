@@ -6,6 +6,7 @@ import io.cellgate.workload.marketplace.OrderEvent;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Formats a result for a terminal. */
 public final class TextReport {
@@ -21,12 +22,15 @@ public final class TextReport {
     this.summary = Summary.compute(result);
   }
 
-  public static String format(BenchmarkResult result) {
+  public static String format(BenchmarkResult result, @Nullable ScenarioReport scenario) {
     TextReport report = new TextReport(result);
     report.addRequests();
     report.addServer();
     report.addErrors();
     report.addChecks();
+    if (scenario != null) {
+      report.addVerdicts(scenario);
+    }
     return report.text.toString();
   }
 
@@ -102,6 +106,15 @@ public final class TextReport {
         .errors()
         .forEach((code, error) ->
             addLine("Error %s, %,d times: %s", code, error.count(), error.firstMessage()));
+  }
+
+  private void addVerdicts(ScenarioReport scenario) {
+    addLine("%nScenario %s:", scenario.name());
+    for (Verdict verdict : scenario.verdicts()) {
+      addLine(
+          "  %s  %s: %s",
+          verdict.passed() ? "PASS" : "MISS", verdict.criterion(), verdict.measured());
+    }
   }
 
   private void addChecks() {

@@ -16,8 +16,9 @@ import org.HdrHistogram.Histogram;
 public final class TimelineRecorder {
   private static final class OpenInterval {
     final Histogram latencyMicros = Histograms.createHistogram();
+    final Histogram refusalLatencyMicros = Histograms.createHistogram();
     long selectCount;
-    long refusedCount;
+
     long failedCount;
   }
 
@@ -34,9 +35,10 @@ public final class TimelineRecorder {
         });
   }
 
-  public void recordError(Interval.Key key, SQLException error) {
+  public void recordError(Interval.Key key, SQLException error, long latencyNanos) {
     if (SqlErrors.isRefusal(error)) {
-      updateInterval(key, interval -> interval.refusedCount++);
+      updateInterval(
+          key, interval -> interval.refusalLatencyMicros.recordValue(latencyNanos / 1000));
     } else {
       updateInterval(key, interval -> interval.failedCount++);
     }
@@ -57,9 +59,10 @@ public final class TimelineRecorder {
             new Interval(
                 key,
                 interval.selectCount,
-                interval.refusedCount,
+                interval.refusalLatencyMicros.getTotalCount(),
                 interval.failedCount,
-                Histograms.encode(interval.latencyMicros)));
+                Histograms.encode(interval.latencyMicros),
+                Histograms.encode(interval.refusalLatencyMicros)));
       }
     }
   }

@@ -24,7 +24,7 @@ class RouterSelectorTest {
 
   @Test
   void keepsClientsInTheirSiteWhenNoRouterIsUsable() {
-    selector.setEvacuated("a", true);
+    selector.setEvacuatedShare("a", 1);
     selector.setReachable(routerB, false);
     assertThat(selectRouters("a")).containsOnly(routerC);
     selector.setReachable(routerC, false);

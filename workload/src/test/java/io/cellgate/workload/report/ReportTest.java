@@ -22,8 +22,8 @@ class ReportTest {
   void refusalsAndFailuresCountAsInfiniteLatency() {
     recordSuccesses(KEY, 990, 2);
     IntStream.range(0, 9)
-        .forEach(_ -> timeline.recordError(KEY, new SQLException("", "40001", 9001)));
-    timeline.recordError(KEY, new SQLException("", "40003", 9004));
+        .forEach(_ -> timeline.recordError(KEY, new SQLException("", "40001", 9001), 1000));
+    timeline.recordError(KEY, new SQLException("", "40003", 9004), 1000);
 
     RequestSummary requests = createResult(0).summarizeRequests(_ -> true);
     assertThat(requests.refusedCount()).isEqualTo(9);
@@ -44,7 +44,7 @@ class ReportTest {
   @Test
   void mergesHistogramsRatherThanPercentiles() throws Exception {
     recordSuccesses(KEY, 10, 100);
-    BenchmarkResult first = JsonReport.parse(JsonReport.format(createResult(0)));
+    BenchmarkResult first = JsonReport.parse(JsonReport.format(createResult(0), null));
     recordSuccesses(KEY, 980, 1);
     BenchmarkResult merged = first.merge(createResult(1));
 

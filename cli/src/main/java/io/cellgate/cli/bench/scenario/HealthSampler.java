@@ -1,0 +1,110 @@
+package io.cellgate.cli.bench.scenario;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cellgate.cli.admin.ClusterAdmin;
+import io.cellgate.cli.admin.ProcessStatus;
+import io.cellgate.cli.config.ClusterConfig;
+import io.cellgate.node.NodeStatus;
+import io.cellgate.workload.bench.RunControl;
+import io.cellgate.workload.report.HealthSample;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+
+/** Samples the processes that have no injected fault. */
+final class HealthSampler {
+  static final Duration INTERVAL = Duration.ofMillis(500);
+
+  private static final int MEBIBYTE_SHIFT = 20;
+
+  private final ClusterConfig config;
+  private final ClusterAdmin admin;
+  private final List<HealthSample> samples = new ArrayList<>();
+  private final long[] termByShard;
+  private Map<Long, Long> cpuNanosByPid = Map.of();
+  private double lastSecond;
+  private volatile List<String> faultedIds = List.of();
+
+  HealthSampler(ClusterConfig config, ClusterAdmin admin) {
+    this.config = config;
+    this.admin = admin;
+    this.termByShard = new long[config.getTopology().getShardCount()];
+  }
+
+  void setFaultedIds(List<String> ids) {
+    faultedIds = ids;
+  }
+
+  /** Samples from the start of the warmup, which also warms the status code up, to the end. */
+  void sampleUntil(RunControl control, int endSecond) throws InterruptedException {
+    while (control.getElapsedSeconds() < endSecond) {
+      HealthSample sample = takeSample(control.getElapsedSeconds());
+      if (sample.second() >= 0) {
+        samples.add(sample);
+      }
+      Thread.sleep(INTERVAL);
+    }
+  }
+
+  List<HealthSample> getSamples() {
+    return List.copyOf(samples);
+  }
+
+  HealthSample takeSample(double second) {
+    List<String> ids =
+        config.getProcessIds().stream().filter(id -> !faultedIds.contains(id)).toList();
+    Map<String, ProcessStatus> processes = admin.getProcessStatuses(ids);
+    List<NodeStatus> nodes = new ArrayList<>();
+    List<ProcessStatus> routers = new ArrayList<>();
+    processes.forEach((id, process) -> {
+      NodeStatus node = process.server().node();
+      if (node == null) {
+        routers.add(process);
+      } else {
+        nodes.add(node);
+        int shard = config.getNode(id).shard();
+        termByShard[shard] = Math.max(termByShard[shard], node.replication().term());
+      }
+    });
+    return new HealthSample(
+        second,
+        findMaxMillis(nodes, NodeStatus::lagNanos),
+        findMaxMillis(routers, router -> requireNonNull(router.server().router()).cutAgeNanos()),
+        findMaxMillis(
+            nodes.stream().flatMap(node -> node.inDoubt().stream()).toList(),
+            NodeStatus.InDoubt::ageNanos),
+        nodes.stream().mapToLong(NodeStatus::waitingReadCount).sum(),
+        Arrays.stream(termByShard).sum(),
+        findMax(routers, ProcessStatus::threadCount),
+        findMax(routers, ProcessStatus::residentBytes) >> MEBIBYTE_SHIFT,
+        measureBusyCores(processes.values(), second));
+  }
+
+  private double measureBusyCores(Collection<ProcessStatus> processes, double second) {
+    long usedNanos =
+        processes.stream()
+            .mapToLong(process ->
+                process.cpuNanos() - cpuNanosByPid.getOrDefault(process.pid(), process.cpuNanos()))
+            .sum();
+    double elapsedSeconds = second - lastSecond;
+    cpuNanosByPid =
+        processes.stream().collect(Collectors.toMap(ProcessStatus::pid, ProcessStatus::cpuNanos));
+    lastSecond = second;
+    return elapsedSeconds > 0 ? usedNanos / 1e9 / elapsedSeconds : 0;
+  }
+
+  private static <T> long findMaxMillis(List<T> items, ToLongFunction<T> getNanos) {
+    return TimeUnit.NANOSECONDS.toMillis(findMax(items, getNanos));
+  }
+
+  private static <T> long findMax(List<T> items, ToLongFunction<T> getValue) {
+    return items.stream().mapToLong(getValue).reduce(0, Math::max);
+  }
+}

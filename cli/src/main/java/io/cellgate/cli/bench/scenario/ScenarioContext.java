@@ -1,0 +1,93 @@
+package io.cellgate.cli.bench.scenario;
+
+import io.cellgate.cli.CommandException;
+import io.cellgate.cli.admin.ClusterAdmin;
+import io.cellgate.cli.config.ClusterConfig;
+import io.cellgate.cli.local.ProcessLauncher;
+import io.cellgate.sql.schema.ShardHash;
+import io.cellgate.sql.type.SqlType;
+import io.cellgate.workload.bench.BenchmarkOptions;
+import io.cellgate.workload.bench.RequestStream;
+import io.cellgate.workload.bench.StreamFactory;
+import io.cellgate.workload.client.RetryingConnection;
+import io.cellgate.workload.client.Target;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.LongStream;
+
+/** A scenario's parameters and its access to a local cluster. */
+record ScenarioContext(
+    ScenarioOptions options,
+    BenchmarkOptions benchmark,
+    Target target,
+    ClusterConfig config,
+    ClusterAdmin admin,
+    ProcessLauncher launcher,
+    HealthSampler health) {
+  /** The shard of the scenarios that hit only one. */
+  static final int FAULTED_SHARD = 0;
+
+  private static final Duration SERVING_TIMEOUT = Duration.ofMinutes(5);
+  private static final double OTHER_SHARD_READ_RATE = 1500;
+
+  int getShardCount() {
+    return config.getTopology().getShardCount();
+  }
+
+  /** Returns the shard of a BIGINT shard key. */
+  int getShard(long key) {
+    return ShardHash.getShard(SqlType.BIGINT, key, getShardCount());
+  }
+
+  /** Returns the lowest positive key of {@code shard}. */
+  long findKey(int shard) {
+    return LongStream.iterate(1, key -> key + 1)
+        .filter(key -> getShard(key) == shard)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Creates point reads of every shard but {@link #FAULTED_SHARD}. */
+  List<RequestStream> createOtherShardReads(StreamFactory streams) {
+    if (getShardCount() < 2) {
+      throw new CommandException("scenario " + options.kind() + " needs at least 2 shards");
+    }
+    return streams.createFilteredReads(
+        Math.min(OTHER_SHARD_READ_RATE, benchmark.readRate() / 4),
+        key -> getShard(key) != FAULTED_SHARD);
+  }
+
+  /** Opens a connection to the routers outside the faulted site. */
+  RetryingConnection connectOutsideSite() {
+    return new RetryingConnection(
+        target.connectionFactory(),
+        target.routers().stream().filter(router -> !router.site().equals(options.site())).toList(),
+        0);
+  }
+
+  /**
+   * Replaces the table {@code name} of the benchmark's database, and returns its qualified name.
+   */
+  String recreateTable(String name, String columns) throws SQLException, InterruptedException {
+    String table = benchmark.dataset().qualifyTable(name);
+    try (RetryingConnection connection = target.openRetryingConnection()) {
+      connection.execute("DROP TABLE IF EXISTS " + table);
+      connection.execute("CREATE TABLE IF NOT EXISTS %s (%s)".formatted(table, columns));
+    }
+    return table;
+  }
+
+  /** Ends every fault, and waits until all processes serve. */
+  void restoreCluster() {
+    List<String> ids = config.getProcessIds();
+    launcher.resumeProcesses(ids);
+    admin.healFaults();
+    launcher.startProcesses(ids);
+    waitUntilServing();
+  }
+
+  void waitUntilServing() {
+    admin.waitUntilServing(SERVING_TIMEOUT);
+  }
+}
