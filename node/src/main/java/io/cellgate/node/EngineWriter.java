@@ -8,6 +8,7 @@ import io.cellgate.replication.LogEntry;
 import io.cellgate.storage.Engine;
 import io.cellgate.storage.VersionStore;
 import java.io.UncheckedIOException;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,13 +24,16 @@ final class EngineWriter {
 
   private final NodeContext context;
   private final Engine engine;
+  private final LongSupplier evictionLimit;
   private long evictionTarget;
   private boolean evicting;
   private boolean flushing;
   private long lastFlushNanoTime;
   private long unflushedLogBytes;
 
-  EngineWriter(NodeContext context, Engine engine) {
+  /** While memory allows, no history above {@code evictionLimit} is evicted. */
+  EngineWriter(NodeContext context, Engine engine, LongSupplier evictionLimit) {
+    this.evictionLimit = evictionLimit;
     this.context = context;
     this.engine = engine;
     this.lastFlushNanoTime = context.loop().nanoTime();
@@ -46,6 +50,9 @@ final class EngineWriter {
     long closedPosition = context.state().getClosedPosition();
     boolean hasSpareMemory = versions.getMemoryBytes() < limits.historyBytes() / 2;
     evictionTarget = closedPosition - limits.historyNanos();
+    if (versions.getMemoryBytes() < limits.historyBytes() * 3 / 4) {
+      evictionTarget = Math.min(evictionTarget, evictionLimit.getAsLong());
+    }
     if (primary != null && hasSpareMemory) {
       long lowestPinned =
           Math.max(versions.getFloorPosition(), closedPosition - limits.maxPinnedHistoryNanos());

@@ -10,6 +10,8 @@ import io.cellgate.core.shard.ShardProgram;
 import io.cellgate.core.topology.NodeSpec;
 import io.cellgate.core.topology.Topology;
 import io.cellgate.node.primary.PrimaryTerm;
+import io.cellgate.node.read.FrozenCuts;
+import io.cellgate.node.read.FrozenReads;
 import io.cellgate.node.read.ReadService;
 import io.cellgate.node.service.Call;
 import io.cellgate.node.service.NodeContext;
@@ -42,7 +44,9 @@ public final class ShardNode {
   private final StateTransfer transfer;
   private final ReplicatedLog log;
   private final NodeContext context;
+  private final FrozenCuts frozenCuts;
   private final ReadService reads;
+  private final FrozenReads frozenReads;
   private final EngineWriter engineWriter;
   private final CopyReporter reporter;
   private @Nullable PrimaryTerm primary;
@@ -75,8 +79,10 @@ public final class ShardNode {
     this.context =
         new NodeContext(
             spec, loop, clock, log, state, new ProgramRunner(decoder), limits, counters);
-    this.reads = new ReadService(context);
-    this.engineWriter = new EngineWriter(context, engine);
+    this.frozenCuts = new FrozenCuts(context, engine);
+    this.reads = new ReadService(context, frozenCuts);
+    this.frozenReads = new FrozenReads(context, frozenCuts, reads);
+    this.engineWriter = new EngineWriter(context, engine, frozenCuts::getEvictionLimit);
     this.reporter = new CopyReporter(context, () -> !draining && reads.isReadable());
     network.listen(Service.SHARD, RequestHandler::new);
     network.listen(Service.TRACKING, reporter::accept);
@@ -108,7 +114,7 @@ public final class ShardNode {
         reads.getWaitingCount(),
         primary == null ? 0 : primary.getOpenTransactionCount(),
         primary == null ? 0 : primary.getLockCount(),
-        reads.getFrozenCutCount(),
+        frozenCuts.getCount(),
         inDoubt,
         log.getStatus());
   }
@@ -197,6 +203,7 @@ public final class ShardNode {
       primary.runMaintenance(reporter.getResolvedEverywhere());
     }
     reads.expire();
+    frozenCuts.runMaintenance();
     reporter.reportIfSilent();
   }
 
@@ -249,8 +256,7 @@ public final class ShardNode {
           new Call(connection, NodeLink.readEnvelope(message, context.clock()), context.clock());
       switch (Request.readFrom(message)) {
         case Request.Pinned request -> reads.submit(call, request);
-        case Request.ReadFrozen request -> reads.submit(call, request);
-        case Request.RenewFrozen request -> reads.renew(request);
+        case Request.ForFrozenCut request -> frozenReads.handle(call, request, primary != null);
         case Request.ForPrimary request -> {
           if (primary == null) {
             call.reply(new Reply.Unavailable(false));

@@ -27,6 +27,18 @@ public interface Engine extends KeyValueReader, AutoCloseable {
    */
   Snapshot createSnapshot();
 
+  /**
+   * Returns an incomplete checkpoint of some state between this call's start and its end. It
+   * blocks, so it runs off the event loop.
+   */
+  Checkpoint createCheckpoint();
+
+  /** Returns the complete checkpoints that earlier processes left. The caller owns them. */
+  List<Checkpoint> getStoredCheckpoints();
+
+  /** Returns the space that is left on the engine's disk. It runs off the event loop. */
+  long getFreeDiskBytes();
+
   /** Starts building a replacement for the whole state. */
   Import startImport();
 

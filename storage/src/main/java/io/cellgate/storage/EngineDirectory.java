@@ -3,6 +3,7 @@ package io.cellgate.storage;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.READ;
+import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -66,14 +67,23 @@ final class EngineDirectory {
   }
 
   void writeActiveGeneration(long generation) throws IOException {
-    Path temporaryFile = root.resolve("ACTIVE.tmp");
-    Files.writeString(
-        temporaryFile,
-        "cellgate-engine " + FORMAT_VERSION + "\n" + GENERATION_PREFIX + generation + "\n");
+    String pointer = "cellgate-engine " + FORMAT_VERSION + "\n" + GENERATION_PREFIX + generation;
+    writeAtomically(pointerFile, (pointer + "\n").getBytes(ISO_8859_1));
+  }
+
+  /** Durably replaces {@code file}, after the other entries of its directory are durable. */
+  static void writeAtomically(Path file, byte[] content) throws IOException {
+    Path parent = requireNonNull(file.getParent());
+    Path temporaryFile = parent.resolve(file.getFileName() + ".tmp");
+    Files.write(temporaryFile, content);
     sync(temporaryFile);
-    sync(root);
-    Files.move(temporaryFile, pointerFile, ATOMIC_MOVE);
-    sync(root);
+    sync(parent);
+    Files.move(temporaryFile, file, ATOMIC_MOVE);
+    sync(parent);
+  }
+
+  long getFreeBytes() {
+    return root.toFile().getUsableSpace();
   }
 
   /** Removes what a crash left of unfinished imports and replaced generations. */
@@ -100,7 +110,7 @@ final class EngineDirectory {
     }
   }
 
-  private static void sync(Path path) throws IOException {
+  static void sync(Path path) throws IOException {
     try (FileChannel channel = FileChannel.open(path, READ)) {
       channel.force(true);
     }

@@ -2,6 +2,7 @@ package io.cellgate.storage;
 
 import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.KeyRange;
+import java.util.List;
 import java.util.NavigableMap;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,11 @@ public final class FrozenView implements Engine.Snapshot {
 
   public long getMemoryBytes() {
     return memoryBytes;
+  }
+
+  /** Returns the writes that were in memory, in key order. */
+  public List<Write> getOverlay() {
+    return List.copyOf(overlay.values());
   }
 
   @Override

@@ -47,6 +47,28 @@ public final class MemoryEngine implements Engine {
     return state;
   }
 
+  /** Returns an independent engine with the same contents. */
+  public MemoryEngine copy() {
+    MemoryEngine copy = new MemoryEngine();
+    copy.state = new State(new TreeMap<>(state.entries));
+    return copy;
+  }
+
+  @Override
+  public Checkpoint createCheckpoint() {
+    return new MemoryCheckpoint(copy());
+  }
+
+  @Override
+  public List<Checkpoint> getStoredCheckpoints() {
+    return List.of();
+  }
+
+  @Override
+  public long getFreeDiskBytes() {
+    return Long.MAX_VALUE;
+  }
+
   @Override
   public Import startImport() {
     State imported = new State(new TreeMap<>(KeyRange.KEY_ORDER));

@@ -11,10 +11,13 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.Options;
+import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.SizeApproximationFlag;
+import org.rocksdb.Slice;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
@@ -61,6 +64,32 @@ final class RocksDatabase {
   Cursor scan(ReadOptions readOptions, KeyRange range, boolean descending) {
     retain();
     return new RocksCursor(this, readOptions, range, descending);
+  }
+
+  Cursor scanWithoutCaching(KeyRange range, boolean descending) {
+    return scan(new ReadOptions().setFillCache(false), range, descending);
+  }
+
+  long estimateBytes(KeyRange range) {
+    try (Slice start = new Slice(range.start());
+        Slice end = new Slice(range.end())) {
+      return database
+          .getApproximateSizes(List.of(new Range(start, end)), SizeApproximationFlag.INCLUDE_FILES)[
+          0];
+    }
+  }
+
+  /** Flushes, and makes {@code directory} a database of hard links to this one's files. */
+  void linkFiles(Path directory) {
+    try (org.rocksdb.Checkpoint checkpoint = org.rocksdb.Checkpoint.create(database)) {
+      checkpoint.createCheckpoint(directory.toString());
+    } catch (RocksDBException e) {
+      throw translate(e);
+    }
+  }
+
+  Path getPath() {
+    return path;
   }
 
   RocksIterator createIterator(ReadOptions readOptions) {

@@ -30,6 +30,7 @@ public final class RocksEngine implements Engine {
   private final EngineDirectory directory;
   private final long cacheBytes;
   private final Cache cache;
+  private final RocksCheckpoints checkpoints;
 
   /** Closes and deletes generations off the event loop. It has a thread only while it is busy. */
   private final ExecutorService disposalExecutor =
@@ -51,6 +52,9 @@ public final class RocksEngine implements Engine {
     this.directory = new EngineDirectory(root);
     this.cacheBytes = cacheBytes;
     this.cache = new LRUCache(cacheBytes, CACHE_SHARD_BITS, false, CACHE_INDEX_RATIO);
+    this.checkpoints =
+        new RocksCheckpoints(
+            root.resolve("checkpoints"), disposalExecutor, () -> getActive().getPath());
   }
 
   /**
@@ -68,6 +72,7 @@ public final class RocksEngine implements Engine {
     try {
       Files.createDirectories(root);
       engine.openActiveGeneration();
+      engine.checkpoints.openStored();
       return engine;
     } catch (IOException e) {
       engine.close();
@@ -129,16 +134,38 @@ public final class RocksEngine implements Engine {
 
   @Override
   public void flush() {
-    RocksDatabase database;
-    synchronized (this) {
-      database = getActive();
-      database.retain();
-    }
+    RocksDatabase database = retainActive();
     try {
       database.flush();
     } finally {
       database.release();
     }
+  }
+
+  @Override
+  public Checkpoint createCheckpoint() {
+    RocksDatabase database = retainActive();
+    try {
+      return checkpoints.create(database);
+    } finally {
+      database.release();
+    }
+  }
+
+  private synchronized RocksDatabase retainActive() {
+    RocksDatabase database = getActive();
+    database.retain();
+    return database;
+  }
+
+  @Override
+  public List<Checkpoint> getStoredCheckpoints() {
+    return checkpoints.getOpen();
+  }
+
+  @Override
+  public long getFreeDiskBytes() {
+    return directory.getFreeBytes();
   }
 
   @Override
@@ -159,6 +186,7 @@ public final class RocksEngine implements Engine {
         active = null;
       }
     }
+    checkpoints.close();
     disposalExecutor.close();
     cache.close();
   }

@@ -27,6 +27,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       DemoCommand.class,
       ClusterCommand.class,
       FaultCommand.class,
+      ExportCommand.class,
+      CutsCommand.class,
       BenchCommand.class,
       VerifyCommand.class,
       TopologyCommand.class,

@@ -1,64 +1,306 @@
 package io.cellgate.node.read;
 
-import io.cellgate.node.service.NodeContext;
-import io.cellgate.storage.FrozenView;
-import io.cellgate.transport.protocol.Request;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
-/** The cuts that this copy keeps readable beyond its history, each under a lease. */
-final class FrozenCuts {
-  private record Lease(FrozenView view, long expiryNanoTime) {}
+import io.cellgate.core.error.ClusterError;
+import io.cellgate.node.service.Call;
+import io.cellgate.node.service.NodeContext;
+import io.cellgate.node.state.ShardState;
+import io.cellgate.storage.Checkpoint;
+import io.cellgate.storage.Engine;
+import io.cellgate.storage.EngineCorruptedException;
+import io.cellgate.storage.FrozenView;
+import io.cellgate.storage.VersionStore;
+import io.cellgate.storage.Write;
+import io.cellgate.transport.protocol.FrozenCutStatus;
+import io.cellgate.transport.protocol.Reply;
+import io.cellgate.transport.protocol.Request;
+import java.io.UncheckedIOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The cuts that this copy keeps readable beyond its history, each under a lease. A cut starts in
+ * memory. It becomes a checkpoint at once if it must be durable, else at its first renewal. Any
+ * failure here releases a cut, and none stops the node. See journal/export.md.
+ */
+public final class FrozenCuts {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FrozenCuts.class);
+
+  /** Long enough for a router's first renewal and for the flush that follows it. */
+  private static final long CHECKPOINT_WINDOW_NANOS = SECONDS.toNanos(10);
+
+  private static final long DISK_CHECK_INTERVAL_NANOS = SECONDS.toNanos(1);
+  private static final int MAX_REMEMBERED_RELEASES = 256;
 
   private final NodeContext context;
-  private final Map<Long, Lease> leases = new LinkedHashMap<>();
+  private final Engine engine;
+  private final Map<Long, HeldCut> cuts = new LinkedHashMap<>();
+  private final LinkedHashMap<Long, String> releaseReasons = new LinkedHashMap<>();
+  private boolean creatingCheckpoint;
+  private boolean checkingDisk;
+  private long lastDiskCheckNanoTime;
 
-  FrozenCuts(NodeContext context) {
+  public FrozenCuts(NodeContext context, Engine engine) {
     this.context = context;
-  }
-
-  /** Freezes the cut of {@code request} and returns false if that would exceed a limit. */
-  boolean tryFreeze(Request.Freeze request) {
-    if (leases.containsKey(request.frozenId())) {
-      return true;
-    }
-    long memoryBytes =
-        leases.values().stream().mapToLong(lease -> lease.view().getMemoryBytes()).sum();
-    if (leases.size() >= context.limits().maxFrozenCuts()
-        || memoryBytes > context.limits().historyBytes()) {
-      return false;
-    }
-    FrozenView view = context.state().getVersions().freeze(request.pin().position());
-    leases.put(
-        request.frozenId(), new Lease(view, context.loop().nanoTime() + request.leaseNanos()));
-    return true;
-  }
-
-  @Nullable FrozenView find(long frozenId) {
-    Lease lease = leases.get(frozenId);
-    return lease == null ? null : lease.view();
-  }
-
-  void renew(long frozenId, long leaseNanos) {
-    leases.computeIfPresent(
-        frozenId, (_, lease) -> new Lease(lease.view(), context.loop().nanoTime() + leaseNanos));
-    releaseExpired();
-  }
-
-  void releaseExpired() {
-    long now = context.loop().nanoTime();
-    for (Iterator<Lease> remaining = leases.values().iterator(); remaining.hasNext(); ) {
-      Lease lease = remaining.next();
-      if (now - lease.expiryNanoTime() >= 0) {
-        lease.view().close();
-        remaining.remove();
+    this.engine = engine;
+    this.lastDiskCheckNanoTime = context.loop().nanoTime();
+    for (Checkpoint checkpoint : engine.getStoredCheckpoints()) {
+      HeldCut cut = HeldCut.restore(checkpoint, context.loop().nanoTime());
+      if (cut == null || cuts.putIfAbsent(cut.getId(), cut) != null) {
+        checkpoint.close();
       }
     }
   }
 
-  int getCount() {
-    return leases.size();
+  public int getCount() {
+    return cuts.size();
+  }
+
+  public List<FrozenCutStatus> getStatuses() {
+    long now = context.loop().nanoTime();
+    return cuts.values().stream().map(cut -> cut.getStatus(now)).toList();
+  }
+
+  /** Returns the highest position that the engine can reach while checkpoints are still due. */
+  public long getEvictionLimit() {
+    long now = context.loop().nanoTime();
+    long limit = Long.MAX_VALUE;
+    for (HeldCut cut : cuts.values()) {
+      if (!cut.isDurable() && now - cut.checkpointDeadlineNanoTime < 0) {
+        limit = Math.min(limit, cut.position);
+      }
+    }
+    return limit;
+  }
+
+  /** Releases the cuts whose lease or disk budget is spent. */
+  public void runMaintenance() {
+    long now = context.loop().nanoTime();
+    for (HeldCut cut : List.copyOf(cuts.values())) {
+      if (now - cut.expiryNanoTime >= 0) {
+        release(cut, "its lease expired");
+      }
+    }
+    if (!checkingDisk && now - lastDiskCheckNanoTime >= DISK_CHECK_INTERVAL_NANOS) {
+      lastDiskCheckNanoTime = now;
+      checkDiskUsage();
+    }
+  }
+
+  /** Freezes the cut of {@code request}, at or below which nothing is in doubt, and answers. */
+  void freeze(Call call, Request.Freeze request) {
+    HeldCut cut = cuts.get(request.terms().frozenId());
+    if (cut == null && isFull()) {
+      call.fail(
+          ClusterError.OVERLOADED,
+          "Refused: copy " + context.spec().id() + " holds too many long snapshots");
+      return;
+    }
+    if (cut == null) {
+      VersionStore versions = context.state().getVersions();
+      long position = request.pin().position();
+      long now = context.loop().nanoTime();
+      cut =
+          new HeldCut(
+              request.terms(),
+              position,
+              versions.findLogIndex(position),
+              versions.freeze(position),
+              now);
+      cut.checkpointDeadlineNanoTime = now + CHECKPOINT_WINDOW_NANOS;
+      cuts.put(cut.getId(), cut);
+    }
+    if (request.durable() && !cut.isDurable()) {
+      cut.waitingCalls.add(call);
+      requestCheckpoint(cut);
+    } else {
+      call.reply(new Reply.Reached(cut.logIndex));
+    }
+  }
+
+  void renew(Request.RenewFrozen request) {
+    HeldCut cut = cuts.get(request.frozenId());
+    if (cut != null && request.leaseNanos() == 0) {
+      release(cut, "it was released");
+    } else if (cut != null) {
+      cut.expiryNanoTime = context.loop().nanoTime() + request.leaseNanos();
+      requestCheckpoint(cut);
+    }
+  }
+
+  /** Returns the cut {@code frozenId}, or fails {@code call} with the reason and returns null. */
+  @Nullable HeldCut findOrFail(long frozenId, Call call) {
+    HeldCut cut = cuts.get(frozenId);
+    if (cut == null) {
+      fail(call, releaseReasons.getOrDefault(frozenId, "it expired, was released or was lost"));
+    }
+    return cut;
+  }
+
+  /** Runs {@code work} off the loop, and keeps the view of {@code cut} open until it has ended. */
+  <T> void runInBackground(HeldCut cut, Callable<T> work, Consumer<T> callback) {
+    cut.taskCount++;
+    context
+        .loop()
+        .executeBlocking(
+            work,
+            result -> {
+              cut.taskCount--;
+              closeIfUnused(cut);
+              callback.accept(result);
+            });
+  }
+
+  void release(HeldCut cut, String reason) {
+    if (cuts.remove(cut.getId(), cut)) {
+      releaseReasons.put(cut.getId(), reason);
+      if (releaseReasons.size() > MAX_REMEMBERED_RELEASES) {
+        releaseReasons.pollFirstEntry();
+      }
+      cut.waitingCalls.forEach(call -> fail(call, reason));
+      cut.waitingCalls.clear();
+      closeIfUnused(cut);
+    }
+  }
+
+  private boolean isHeld(HeldCut cut) {
+    return cut.equals(cuts.get(cut.getId()));
+  }
+
+  private void closeIfUnused(HeldCut cut) {
+    if (cut.taskCount == 0 && !isHeld(cut)) {
+      cut.view.close();
+    }
+  }
+
+  private void fail(Call call, String reason) {
+    call.fail(
+        ClusterError.FROZEN_CUT_UNAVAILABLE,
+        "Copy " + context.spec().id() + " does not hold the frozen cut: " + reason);
+  }
+
+  private boolean isFull() {
+    long memoryBytes = 0;
+    for (HeldCut cut : cuts.values()) {
+      memoryBytes += cut.view instanceof FrozenView view ? view.getMemoryBytes() : 0;
+    }
+    return cuts.size() >= context.limits().maxFrozenCuts()
+        || memoryBytes > context.limits().historyBytes();
+  }
+
+  private void requestCheckpoint(HeldCut cut) {
+    cut.checkpointRequested |=
+        !cut.waitingCalls.isEmpty()
+            || context.loop().nanoTime() - cut.checkpointDeadlineNanoTime < 0;
+    createNextCheckpoint();
+  }
+
+  private void createNextCheckpoint() {
+    for (HeldCut cut : cuts.values()) {
+      if (!creatingCheckpoint && cut.checkpointRequested && cut.view instanceof FrozenView view) {
+        creatingCheckpoint = true;
+        context
+            .loop()
+            .executeBlocking(
+                () -> createCheckpoint(cut, view.getOverlay()),
+                checkpoint -> {
+                  creatingCheckpoint = false;
+                  acceptCheckpoint(cut, checkpoint);
+                  createNextCheckpoint();
+                });
+      }
+    }
+  }
+
+  /** The overlay turns any engine state from the freeze up to the cut into the cut itself. */
+  private Optional<Checkpoint> createCheckpoint(HeldCut cut, List<Write> overlay) {
+    Checkpoint checkpoint = null;
+    try {
+      checkpoint = engine.createCheckpoint();
+      if (ShardState.readStoredEntry(checkpoint).position() <= cut.position) {
+        checkpoint.complete(overlay, cut.encodeDescription());
+        return Optional.of(checkpoint);
+      }
+    } catch (UncheckedIOException | EngineCorruptedException e) {
+      LOGGER.warn("The checkpoint of the cut at position {} failed", cut.position, e);
+    }
+    if (checkpoint != null) {
+      checkpoint.close();
+    }
+    return Optional.empty();
+  }
+
+  private void acceptCheckpoint(HeldCut cut, Optional<Checkpoint> checkpoint) {
+    cut.checkpointRequested = false;
+    cut.checkpointDeadlineNanoTime = context.loop().nanoTime();
+    if (checkpoint.isPresent() && isHeld(cut)) {
+      // Only checkpoints are read in the background, so nothing else uses the old view.
+      cut.view.close();
+      cut.view = checkpoint.get();
+      cut.waitingCalls.forEach(call -> call.reply(new Reply.Reached(cut.logIndex)));
+      cut.waitingCalls.clear();
+    } else {
+      checkpoint.ifPresent(Checkpoint::close);
+      if (!cut.waitingCalls.isEmpty()) {
+        release(cut, "its disk is full or too slow to store the cut");
+      }
+    }
+  }
+
+  private record DiskUsage(List<Long> retainedBytes, long freeBytes) {}
+
+  private void checkDiskUsage() {
+    List<HeldCut> durableCuts = cuts.values().stream().filter(HeldCut::isDurable).toList();
+    if (durableCuts.isEmpty()) {
+      return;
+    }
+    List<Checkpoint> checkpoints = durableCuts.stream().map(cut -> (Checkpoint) cut.view).toList();
+    checkingDisk = true;
+    context
+        .loop()
+        .executeBlocking(
+            () -> measureDiskUsage(checkpoints),
+            usage -> {
+              checkingDisk = false;
+              usage.ifPresent(measured -> enforceDiskBudgets(durableCuts, measured));
+            });
+  }
+
+  private Optional<DiskUsage> measureDiskUsage(List<Checkpoint> checkpoints) {
+    try {
+      return Optional.of(
+          new DiskUsage(
+              checkpoints.stream().map(Checkpoint::getRetainedBytes).toList(),
+              engine.getFreeDiskBytes()));
+    } catch (UncheckedIOException e) {
+      LOGGER.warn("The disk usage of the frozen cuts could not be measured", e);
+      return Optional.empty();
+    }
+  }
+
+  private void enforceDiskBudgets(List<HeldCut> measuredCuts, DiskUsage usage) {
+    for (int index = 0; index < measuredCuts.size(); index++) {
+      HeldCut cut = measuredCuts.get(index);
+      cut.retainedBytes = usage.retainedBytes().get(index);
+      if (cut.retainedBytes > cut.terms.diskBudgetBytes()) {
+        releaseForSpace(cut, "its disk budget of " + cut.terms.diskBudgetBytes() + " bytes");
+      } else if (cut.retainedBytes > usage.freeBytes()) {
+        releaseForSpace(cut, "the " + usage.freeBytes() + " bytes that were free on the disk");
+      }
+    }
+  }
+
+  private void releaseForSpace(HeldCut cut, String limit) {
+    String reason = "it retained " + cut.retainedBytes + " bytes, more than " + limit;
+    LOGGER.warn("Releasing the frozen cut of {}: {}", cut.terms.owner(), reason);
+    release(cut, reason);
   }
 }

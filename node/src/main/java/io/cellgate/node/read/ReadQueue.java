@@ -50,6 +50,11 @@ final class ReadQueue {
     schedule();
   }
 
+  /** Returns whether first pages have been waiting without a pause for several slices. */
+  boolean hasBacklog() {
+    return !firstPages.isEmpty() && context.loop().nanoTime() - busySinceNanoTime > 5 * SLICE_NANOS;
+  }
+
   void refuse(Call call) {
     overloadRefusals.increment();
     call.fail(ClusterError.OVERLOADED, "Refused: copy " + context.spec().id() + " is overloaded");

@@ -14,7 +14,6 @@ import io.cellgate.node.service.NodeContext;
 import io.cellgate.node.state.FreshnessProofs;
 import io.cellgate.node.state.ShardState;
 import io.cellgate.node.state.Suspension;
-import io.cellgate.storage.FrozenView;
 import io.cellgate.storage.Version;
 import io.cellgate.transport.protocol.KeyChange;
 import io.cellgate.transport.protocol.Reply;
@@ -79,11 +78,11 @@ public final class ReadService {
   private final LongAdder freshnessRefusals;
   private long lastSequence;
 
-  public ReadService(NodeContext context) {
+  public ReadService(NodeContext context, FrozenCuts frozenCuts) {
     this.context = context;
     this.state = context.state();
     this.queue = new ReadQueue(context);
-    this.frozenCuts = new FrozenCuts(context);
+    this.frozenCuts = frozenCuts;
     this.readsServed = context.counters().getCounter("node_reads_served_total");
     this.readsWaited = context.counters().getCounter("node_reads_waited_total");
     this.freshnessRefusals = context.counters().getCounter("node_reads_refused_not_fresh_total");
@@ -91,26 +90,6 @@ public final class ReadService {
 
   public void submit(Call call, Request.Pinned request) {
     enqueue(new PendingRead(call, request, context.loop().nanoTime(), ++lastSequence));
-  }
-
-  public void submit(Call call, Request.ReadFrozen request) {
-    queue.submit(
-        call,
-        true,
-        () -> {
-          FrozenView view = frozenCuts.find(request.frozenId());
-          if (view == null) {
-            call.fail(
-                ClusterError.FROZEN_CUT_UNAVAILABLE,
-                "Copy " + context.spec().id() + " no longer holds the frozen cut");
-          } else {
-            sendRows(call, runProgram(request.work(), view));
-          }
-        });
-  }
-
-  public void renew(Request.RenewFrozen request) {
-    frozenCuts.renew(request.frozenId(), request.leaseNanos());
   }
 
   /** Returns whether this copy is verified and holds a proof that is within the 5 s bound. */
@@ -128,9 +107,8 @@ public final class ReadService {
     }
   }
 
-  /** Refuses the requests whose deadline has passed, and releases expired frozen cuts. */
+  /** Refuses the requests whose deadline has passed. */
   public void expire() {
-    frozenCuts.releaseExpired();
     long now = context.loop().nanoTime();
     boolean readable = isReadable();
     for (Iterator<PendingRead> reads = waiting.iterator(); reads.hasNext(); ) {
@@ -151,8 +129,8 @@ public final class ReadService {
     return waiting.size();
   }
 
-  public int getFrozenCutCount() {
-    return frozenCuts.getCount();
+  ReadQueue getQueue() {
+    return queue;
   }
 
   private void enqueue(PendingRead read) {
@@ -232,13 +210,7 @@ public final class ReadService {
           call.reply(new Reply.Reached(state.getVersions().findLogIndex(position)));
       case Request.Freeze freeze -> {
         requireResolvedThrough(position);
-        if (frozenCuts.tryFreeze(freeze)) {
-          call.reply(new Reply.Reached(state.getVersions().findLogIndex(position)));
-        } else {
-          call.fail(
-              ClusterError.OVERLOADED,
-              "Refused: copy " + context.spec().id() + " holds too many long snapshots");
-        }
+        frozenCuts.freeze(call, freeze);
       }
     }
   }
@@ -271,7 +243,7 @@ public final class ReadService {
     return context.programs().run(work, new ReadOnlyView(reader));
   }
 
-  private void sendRows(Call call, Reply reply) {
+  void sendRows(Call call, Reply reply) {
     call.reply(reply);
     readsServed.increment();
   }

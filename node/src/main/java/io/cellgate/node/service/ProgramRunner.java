@@ -29,6 +29,11 @@ public final class ProgramRunner {
     this.decoder = decoder;
   }
 
+  /** Returns a runner for another thread, since the cache is not thread-safe. */
+  public ProgramRunner createWithEmptyCache() {
+    return new ProgramRunner(decoder);
+  }
+
   /** Returns {@link Reply.Rows} or {@link Reply.Failed}, or throws {@link Suspension}. */
   public Reply run(ShardRequest work, ShardView view) {
     try {

@@ -7,6 +7,7 @@ import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.shard.ShardRequest;
+import io.cellgate.transport.protocol.FreezeTerms;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import java.util.ArrayList;
@@ -71,7 +72,15 @@ final class FrozenCut {
             shard,
             target,
             excludedMask,
-            pin -> new Request.Freeze(pin, id, LEASE_NANOS),
+            pin ->
+                new Request.Freeze(
+                    pin,
+                    new FreezeTerms(
+                        id,
+                        "SQL snapshot in site " + client.getMonitor().getSite(),
+                        LEASE_NANOS,
+                        FreezeTerms.DEFAULT_DISK_BUDGET_BYTES),
+                    false),
             (reply, copyIndex) -> {
               if (reply instanceof Reply.Reached) {
                 copyIndexesByShard.computeIfAbsent(shard, _ -> new ArrayList<>()).add(copyIndex);
@@ -92,7 +101,7 @@ final class FrozenCut {
               ClusterError.FROZEN_CUT_UNAVAILABLE,
               "The replicas that froze the snapshot of shard "
                   + shard
-                  + " are unreachable or have restarted"),
+                  + " are unreachable or have released it"),
           -1);
       return;
     }

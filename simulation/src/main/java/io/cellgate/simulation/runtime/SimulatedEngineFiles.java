@@ -3,7 +3,9 @@ package io.cellgate.simulation.runtime;
 import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.node.state.ForwardingCursor;
+import io.cellgate.storage.Checkpoint;
 import io.cellgate.storage.Engine;
+import io.cellgate.storage.MemoryCheckpoint;
 import io.cellgate.storage.MemoryEngine;
 import io.cellgate.storage.Write;
 import java.io.IOException;
@@ -14,12 +16,10 @@ import org.jspecify.annotations.Nullable;
 
 /** What an {@link Engine} has on disk. A restart keeps a random prefix of the unflushed batches. */
 public final class SimulatedEngineFiles {
-  /** Includes the node's own keys, which start with 0xFF. */
-  private static final KeyRange ALL_KEYS = new KeyRange(new byte[0], new byte[] {-1, -1, -1});
-
   private record Batch(List<Write> writes, List<KeyRange> deletedRanges) {}
 
   private final List<Batch> unflushedBatches = new ArrayList<>();
+  private final List<Checkpoint> storedCheckpoints = new ArrayList<>();
   private MemoryEngine durable = new MemoryEngine();
   private int openReaderCount;
   private boolean full;
@@ -28,11 +28,11 @@ public final class SimulatedEngineFiles {
   /** Opens the engine, as {@code process} does at its start. */
   public Engine open(SimulatedProcess process) {
     flushPrefix(process.getRandom().nextInt(unflushedBatches.size() + 1));
-    openReaderCount = 0;
+    openReaderCount = storedCheckpoints.size();
     return new OpenEngine(process);
   }
 
-  /** Returns the cursors and snapshots that the running process has not closed. */
+  /** Returns the cursors, snapshots and checkpoints that the running process has not closed. */
   public int getOpenReaderCount() {
     return openReaderCount;
   }
@@ -48,7 +48,7 @@ public final class SimulatedEngineFiles {
 
   public SimulatedEngineFiles createBackup() {
     SimulatedEngineFiles backup = new SimulatedEngineFiles();
-    backup.durable = copyEngine(durable);
+    backup.durable = durable.copy();
     return backup;
   }
 
@@ -59,21 +59,9 @@ public final class SimulatedEngineFiles {
     unflushedBatches.clear();
   }
 
-  private static MemoryEngine copyEngine(Engine source) {
-    List<Write> writes = new ArrayList<>();
-    try (Cursor cursor = source.scan(ALL_KEYS, false)) {
-      while (cursor.advance()) {
-        writes.add(new Write(cursor.getKey(), cursor.getValue()));
-      }
-    }
-    MemoryEngine copy = new MemoryEngine();
-    copy.tryWrite(writes, List.of());
-    return copy;
-  }
-
   private final class OpenEngine implements Engine {
     private final SimulatedProcess process;
-    private MemoryEngine current = copyEngine(durable);
+    private MemoryEngine current = durable.copy();
 
     /** True from an import's persist to its activation, when writes reach only the old files. */
     private boolean superseded;
@@ -134,6 +122,36 @@ public final class SimulatedEngineFiles {
     }
 
     @Override
+    public Checkpoint createCheckpoint() {
+      flush();
+      openReaderCount++;
+      return new MemoryCheckpoint(current.copy()) {
+        @Override
+        public void complete(List<Write> writes, byte[] description) {
+          beginFileWrite();
+          super.complete(writes, description);
+          storedCheckpoints.add(this);
+        }
+
+        @Override
+        public void close() {
+          openReaderCount--;
+          storedCheckpoints.remove(this);
+        }
+      };
+    }
+
+    @Override
+    public List<Checkpoint> getStoredCheckpoints() {
+      return List.copyOf(storedCheckpoints);
+    }
+
+    @Override
+    public long getFreeDiskBytes() {
+      return full ? 0 : Long.MAX_VALUE;
+    }
+
+    @Override
     public Import startImport() {
       MemoryEngine imported = new MemoryEngine();
       return new Import() {
@@ -146,7 +164,7 @@ public final class SimulatedEngineFiles {
         @Override
         public void persist() {
           beginFileWrite();
-          durable = copyEngine(imported);
+          durable = imported.copy();
           unflushedBatches.clear();
           superseded = true;
         }

@@ -15,7 +15,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the catalog from one shard, unless it is no newer than a known one. */
-final class CatalogReader {
+public final class CatalogReader {
   private static final int MAX_PAGE_BYTES = 256 * 1024;
 
   private final ShardSession session;
@@ -33,6 +33,11 @@ final class CatalogReader {
         CatalogPrograms.Kind.READ.createRequest(
             shard,
             new ByteWriter().writeBoolean(lock).writeVarLong(known.getGeneration()).toByteArray());
+  }
+
+  /** Reads the whole catalog as {@code session} sees it. */
+  public static void readCatalog(ShardSession session, int shard, Callback<Catalog> callback) {
+    readCatalog(session, shard, false, Catalog.createInitial(), callback);
   }
 
   /** If {@code lock} is set, no other DDL commits until {@code session} ends. */

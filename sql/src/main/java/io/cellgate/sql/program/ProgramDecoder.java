@@ -13,7 +13,8 @@ public final class ProgramDecoder implements ShardProgram.Decoder {
     POINT_READ,
     SELECT,
     INSERT,
-    MODIFY;
+    MODIFY,
+    EXPORT;
 
     ByteWriter startProgram() {
       return new ByteWriter().writeEnum(this);
@@ -28,6 +29,7 @@ public final class ProgramDecoder implements ShardProgram.Decoder {
       case POINT_READ -> PointReadProgram.readFrom(reader);
       case SELECT -> SelectProgram.readFrom(reader);
       case INSERT -> InsertProgram.readFrom(reader);
+      case EXPORT -> ExportProgram.readFrom(reader);
       case MODIFY -> ModifyProgram.readFrom(reader);
     };
   }

@@ -33,6 +33,12 @@ public sealed interface Reply extends Message {
               reader.readBoolean());
       case Outcome.TAG -> Outcome.readFields(reader);
       case Unavailable.TAG -> new Unavailable(reader.readBoolean());
+      case Size.TAG -> new Size(reader.readVarLong());
+      case FrozenList.TAG ->
+          new FrozenList(
+              reader.readBoolean(),
+              reader.readBoolean(),
+              reader.readList(FrozenCutStatus::readFrom));
       default -> throw new IllegalArgumentException("unknown reply tag " + tag);
     };
   }
@@ -94,6 +100,32 @@ public sealed interface Reply extends Message {
     @Override
     public void writeTo(ByteWriter writer) {
       writer.writeByte(TAG).writeVarLong(logIndex);
+    }
+  }
+
+  /** The estimated size of a key range. */
+  record Size(long byteCount) implements Reply {
+    static final int TAG = 20;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TAG).writeVarLong(byteCount);
+    }
+  }
+
+  /**
+   * The cuts that a copy holds.
+   *
+   * @param readable whether it is fresh enough to freeze another
+   */
+  record FrozenList(boolean primary, boolean readable, List<FrozenCutStatus> cuts)
+      implements Reply {
+    static final int TAG = 21;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TAG).writeBoolean(primary).writeBoolean(readable);
+      writer.writeList(cuts, FrozenCutStatus::writeTo);
     }
   }
 

@@ -2,6 +2,7 @@ package io.cellgate.transport.protocol;
 
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.transport.Message;
 import java.util.List;
@@ -17,7 +18,12 @@ public sealed interface Request extends Message {
     return switch (tag) {
       case Read.TAG -> new Read(Pin.readFrom(reader), ShardRequest.readFrom(reader));
       case ReadFrozen.TAG -> new ReadFrozen(reader.readLong(), ShardRequest.readFrom(reader));
-      case Freeze.TAG -> new Freeze(Pin.readFrom(reader), reader.readLong(), reader.readVarLong());
+      case Freeze.TAG ->
+          new Freeze(Pin.readFrom(reader), FreezeTerms.readFrom(reader), reader.readBoolean());
+      case ScanFrozen.TAG ->
+          new ScanFrozen(reader.readLong(), reader.readBoolean(), ShardRequest.readFrom(reader));
+      case MeasureFrozen.TAG -> new MeasureFrozen(reader.readLong(), KeyRange.readFrom(reader));
+      case ListFrozen.TAG -> new ListFrozen();
       case RenewFrozen.TAG -> new RenewFrozen(reader.readLong(), reader.readVarLong());
       case GetLogIndex.TAG -> new GetLogIndex(Pin.readFrom(reader));
       case GetChanges.TAG -> new GetChanges(Pin.readFrom(reader), reader.readLong());
@@ -70,8 +76,27 @@ public sealed interface Request extends Message {
     }
   }
 
+  /**
+   * Keeps a cut readable under a lease. Answered by {@link Reply.Reached}.
+   *
+   * @param durable whether the answer waits until the cut would survive a restart
+   */
+  record Freeze(Pin pin, FreezeTerms terms, boolean durable) implements Pinned {
+    static final int TAG = 3;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      pin.writeTo(writer.writeByte(TAG));
+      terms.writeTo(writer);
+      writer.writeBoolean(durable);
+    }
+  }
+
+  /** A request about the cuts that a copy has frozen. It needs no freshness proof. */
+  sealed interface ForFrozenCut extends Request {}
+
   /** Runs a program on a cut that this copy froze. Answered by {@link Reply.Rows}. */
-  record ReadFrozen(long frozenId, ShardRequest work) implements Request {
+  record ReadFrozen(long frozenId, ShardRequest work) implements ForFrozenCut {
     static final int TAG = 2;
 
     @Override
@@ -80,24 +105,47 @@ public sealed interface Request extends Message {
     }
   }
 
-  /** Keeps a cut readable for {@code leaseNanos}. Answered by {@link Reply.Reached}. */
-  record Freeze(Pin pin, long frozenId, long leaseNanos) implements Pinned {
-    static final int TAG = 3;
+  /**
+   * Like {@link ReadFrozen}, but off the event loop, on a durable cut, and never on a primary.
+   *
+   * @param yields whether a copy that is busy with other work refuses it
+   */
+  record ScanFrozen(long frozenId, boolean yields, ShardRequest work) implements ForFrozenCut {
+    static final int TAG = 20;
 
     @Override
     public void writeTo(ByteWriter writer) {
-      pin.writeTo(writer.writeByte(TAG));
-      writer.writeLong(frozenId).writeVarLong(leaseNanos);
+      work.writeTo(writer.writeByte(TAG).writeLong(frozenId).writeBoolean(yields));
+    }
+  }
+
+  /** Estimates the disk size of a range of a durable cut. Answered by {@link Reply.Size}. */
+  record MeasureFrozen(long frozenId, KeyRange range) implements ForFrozenCut {
+    static final int TAG = 21;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      range.writeTo(writer.writeByte(TAG).writeLong(frozenId));
     }
   }
 
   /** Restarts a frozen cut's lease; a lease of 0 releases it. Not answered. */
-  record RenewFrozen(long frozenId, long leaseNanos) implements Request {
+  record RenewFrozen(long frozenId, long leaseNanos) implements ForFrozenCut {
     static final int TAG = 4;
 
     @Override
     public void writeTo(ByteWriter writer) {
       writer.writeByte(TAG).writeLong(frozenId).writeVarLong(leaseNanos);
+    }
+  }
+
+  /** Answered by {@link Reply.FrozenList}. */
+  record ListFrozen() implements ForFrozenCut {
+    static final int TAG = 22;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TAG);
     }
   }
 

@@ -1,0 +1,104 @@
+package io.cellgate.cli.command;
+
+import io.cellgate.cli.CommandException;
+import io.cellgate.cli.admin.ClusterExports;
+import io.cellgate.cli.config.ClusterConfig;
+import io.cellgate.core.topology.NodeSpec;
+import io.cellgate.export.cut.NodeClient;
+import io.cellgate.transport.protocol.FrozenCutStatus;
+import io.cellgate.transport.protocol.Reply;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+/** The commands for the cuts that exports and long snapshots have frozen. */
+@Command(
+    name = "cuts",
+    description = "Lists and releases frozen cuts.",
+    subcommands = {CutsCommand.ListCuts.class, CutsCommand.ReleaseCut.class})
+final class CutsCommand {
+  /** Returns each cut's status on every reachable copy that holds it, by hexadecimal id. */
+  private static Map<String, List<FrozenCutStatus>> findCuts(
+      NodeClient client, PrintWriter output) {
+    Map<NodeSpec, Reply.FrozenList> lists = client.listFrozenCuts();
+    if (lists.isEmpty()) {
+      throw new CommandException("no node is reachable");
+    }
+    int unreachableCount = client.getTopology().getNodes().size() - lists.size();
+    if (unreachableCount > 0) {
+      output.println(
+          "Unreachable nodes: " + unreachableCount + ". Their cuts last until the lease expires.");
+    }
+    return lists.values().stream()
+        .flatMap(list -> list.cuts().stream())
+        .sorted(Comparator.comparingLong(FrozenCutStatus::position))
+        .collect(
+            Collectors.groupingBy(
+                cut -> HexFormat.of().toHexDigits(cut.id()),
+                LinkedHashMap::new,
+                Collectors.toList()));
+  }
+
+  @Command(name = "list", description = "Lists the frozen cuts, oldest first.")
+  static final class ListCuts extends ClusterSubcommand {
+    @Override
+    void execute(ClusterConfig config, PrintWriter output) {
+      TextTable table =
+          new TextTable("ID", "AGE", "COPIES", "DURABLE", "LEASE LEFT", "MAX RETAINED", "OWNER");
+      try (NodeClient client = ClusterExports.connectToNodes(config)) {
+        findCuts(client, output).forEach((id, copies) -> addRow(table, id, copies, client));
+      }
+      if (table.isEmpty()) {
+        output.println("No cut is frozen.");
+      } else {
+        table.print(output);
+      }
+    }
+
+    private static void addRow(
+        TextTable table, String id, List<FrozenCutStatus> copies, NodeClient client) {
+      FrozenCutStatus first = copies.getFirst();
+      long leaseNanos =
+          copies.stream().mapToLong(FrozenCutStatus::remainingLeaseNanos).min().orElseThrow();
+      long retainedBytes =
+          copies.stream().mapToLong(FrozenCutStatus::retainedBytes).max().orElseThrow();
+      table.addRow(
+          id,
+          Duration.ofNanos(client.getPosition() - first.position()).toSeconds() + " s",
+          copies.size(),
+          copies.stream().filter(FrozenCutStatus::durable).count(),
+          Duration.ofNanos(leaseNanos).toSeconds() + " s",
+          String.format(Locale.ROOT, "%.1f MB", retainedBytes / 1e6),
+          first.owner().replaceAll("\\p{Cntrl}", "?"));
+    }
+  }
+
+  @Command(
+      name = "release",
+      description = "Releases a frozen cut. The export or snapshot that uses it fails.")
+  static final class ReleaseCut extends ClusterSubcommand {
+    @Parameters(paramLabel = "ID", description = "An id from 'cellgate cuts list'.")
+    private String id;
+
+    @Override
+    void execute(ClusterConfig config, PrintWriter output) {
+      try (NodeClient client = ClusterExports.connectToNodes(config)) {
+        List<FrozenCutStatus> copies =
+            findCuts(client, output).get(id.strip().toLowerCase(Locale.ROOT));
+        if (copies == null) {
+          throw new CommandException("no reachable node holds a cut with id '" + id + "'");
+        }
+        client.releaseCut(config.getTopology().getNodes(), copies.getFirst().id());
+        output.println("Released the cut on " + copies.size() + " copies.");
+      }
+    }
+  }
+}

@@ -1,0 +1,131 @@
+package io.cellgate.cli.command;
+
+import io.cellgate.cli.CommandException;
+import io.cellgate.cli.admin.ClusterExports;
+import io.cellgate.cli.config.ClusterConfig;
+import io.cellgate.export.ExportOptions;
+import io.cellgate.export.Manifest;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "export",
+    description = "Exports tables at one cut, from replicas, to Parquet or CSV files.")
+final class ExportCommand extends ClusterSubcommand {
+  private static final Duration MIN_LEASE = Duration.ofSeconds(5);
+  private static final int MAX_WORKER_COUNT = 4096;
+
+  @Mixin private ExportSelection selection;
+
+  @Option(
+      names = "--output",
+      required = true,
+      paramLabel = "DIR",
+      description = "An empty or new directory.")
+  private Path outputDirectory;
+
+  @Option(names = "--resume", description = "Continue the export in DIR, at its cut.")
+  private boolean resume;
+
+  @Option(
+      names = "--rate",
+      paramLabel = "SIZE",
+      converter = ByteSizes.RateConverter.class,
+      description = "Row data per second and shard, or 'unlimited' (default: 2MB).")
+  private long bytesPerSecond = ExportOptions.DEFAULT.bytesPerSecond();
+
+  @Option(
+      names = "--site",
+      paramLabel = "SITE",
+      description = "Read from this site's replicas while they can serve.")
+  private @Nullable String site;
+
+  @Option(
+      names = "--worker-count",
+      paramLabel = "N",
+      description = "The number of processes that share the export and DIR (default: 1).")
+  private int workerCount = 1;
+
+  @Option(
+      names = "--worker-index",
+      paramLabel = "I",
+      description = "This process's number, from 0. Worker 0 freezes the cut.")
+  private int workerIndex;
+
+  @Option(
+      names = "--file-size",
+      paramLabel = "SIZE",
+      converter = ByteSizes.class,
+      description = "Start a new file after reading this much row data (default: 256MB).")
+  private long fileBytes = ExportOptions.DEFAULT.fileBytes();
+
+  @Option(
+      names = "--lease",
+      paramLabel = "DURATION",
+      description = "How long the cut outlives a stopped export (default: 1h).")
+  private Duration lease = ExportOptions.DEFAULT.lease();
+
+  @Option(
+      names = "--disk-budget",
+      paramLabel = "SIZE",
+      converter = ByteSizes.class,
+      description = "The disk space that the cut may retain on each copy (default: 32GB).")
+  private long diskBudgetBytes = ExportOptions.DEFAULT.diskBudgetBytes();
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "DURATION",
+      description = "Fail when a shard has no usable replica for this long (default: 2m).")
+  private Duration timeout = ExportOptions.DEFAULT.timeout();
+
+  @Override
+  void execute(ClusterConfig config, PrintWriter output) {
+    Optional<Manifest> manifest =
+        ClusterExports.runExport(
+            config, outputDirectory, selection.createDefinition(), createOptions(config), output);
+    if (manifest.isEmpty()) {
+      output.println("This process is done. The last worker to finish writes manifest.json.");
+      return;
+    }
+    TextTable table = new TextTable("TABLE", "ROWS", "FILES", "BYTES");
+    for (Manifest.Table exported : manifest.get().tables()) {
+      table.addRow(
+          exported.name(),
+          exported.rowCount(),
+          exported.files().size(),
+          exported.files().stream().mapToLong(Manifest.DataFile::byteCount).sum());
+    }
+    table.print(output);
+    output.println("The export is complete: " + outputDirectory.resolve("manifest.json"));
+  }
+
+  private ExportOptions createOptions(ClusterConfig config) {
+    TopologyCommand.requireRange("--worker-count", workerCount, MAX_WORKER_COUNT);
+    if (workerIndex < 0 || workerIndex >= workerCount) {
+      throw new CommandException(
+          "--worker-index is " + workerIndex + ", expected 0 to " + (workerCount - 1));
+    }
+    if (lease.compareTo(MIN_LEASE) < 0) {
+      throw new CommandException("--lease must be at least " + MIN_LEASE.toSeconds() + "s");
+    }
+    if (site != null) {
+      var _ = config.getProcessIds(site);
+    }
+    return new ExportOptions(
+        resume,
+        bytesPerSecond,
+        site,
+        workerIndex,
+        workerCount,
+        fileBytes,
+        lease,
+        diskBudgetBytes,
+        timeout);
+  }
+}

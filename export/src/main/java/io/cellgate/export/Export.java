@@ -1,0 +1,290 @@
+package io.cellgate.export;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.position.PositionToken;
+import io.cellgate.core.topology.NodeSpec;
+import io.cellgate.core.topology.Topology;
+import io.cellgate.export.cut.CutFreezer;
+import io.cellgate.export.cut.CutLostException;
+import io.cellgate.export.cut.DurableCut;
+import io.cellgate.export.cut.NodeClient;
+import io.cellgate.export.cut.ShardReader;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One worker's part in an export. Worker 0 freezes the cut, each worker copies its shards, and the
+ * one that finds all shards complete writes the manifest. See docs/export.md.
+ */
+public final class Export {
+  private static final Duration JOB_POLL_INTERVAL = Duration.ofMillis(200);
+  private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration MAX_RENEWAL_INTERVAL = Duration.ofSeconds(10);
+  private static final long MAX_BUFFER_BYTES = 64 << 20;
+
+  private final NodeClient client;
+  private final Topology topology;
+  private final OutputDirectory directory;
+  private final ExportDefinition definition;
+  private final ExportOptions options;
+  private final PrintWriter progress;
+
+  private Export(
+      NodeClient client,
+      OutputDirectory directory,
+      ExportDefinition definition,
+      ExportOptions options,
+      PrintWriter progress) {
+    this.client = client;
+    this.topology = client.getTopology();
+    this.directory = directory;
+    this.definition = definition;
+    this.options = options;
+    this.progress = progress;
+  }
+
+  /**
+   * Runs this worker's part. A failure is an {@link ExportException} or an IOException.
+   *
+   * @return the manifest, or nothing if other workers have not finished
+   */
+  public static Optional<Manifest> runExport(
+      NodeClient client,
+      Path outputDirectory,
+      ExportDefinition definition,
+      ExportOptions options,
+      PrintWriter progress)
+      throws IOException, InterruptedException {
+    try (OutputDirectory directory = new OutputDirectory(outputDirectory)) {
+      return new Export(client, directory, definition, options, progress).runWorker();
+    } catch (DatabaseException e) {
+      throw new ExportException(e.getMessage(), e);
+    }
+  }
+
+  private Optional<Manifest> runWorker() throws IOException, InterruptedException {
+    ExportJob job = openJob();
+    DurableCut cut = job.cut();
+    Manifest manifest = directory.findManifest();
+    if (manifest != null && !options.resume()) {
+      throw new ExportException(directory.getRoot() + " already holds a complete export");
+    }
+    if (manifest == null) {
+      manifest = exportUnderLease(job);
+    }
+    if (manifest != null) {
+      client.releaseCut(cut.getAllHolders(topology), cut.frozenId());
+    }
+    return Optional.ofNullable(manifest);
+  }
+
+  private ExportJob openJob() throws IOException, InterruptedException {
+    ExportJob job = directory.findJob();
+    if (job == null && options.workerIndex() == 0) {
+      return createJob();
+    }
+    if (job == null) {
+      job = waitForJob();
+    } else if (options.workerIndex() == 0
+        && !options.resume()
+        && directory.findManifest() == null) {
+      throw new ExportException(
+          directory.getRoot() + " holds an unfinished export; add --resume to continue it");
+    }
+    if (job.clusterId() != topology.getClusterId()) {
+      throw new ExportException(directory.getRoot() + " holds an export of another cluster");
+    }
+    if (!job.definition().equals(definition)) {
+      throw new ExportException(
+          directory.getRoot()
+              + " holds an export with a different database, tables, columns, filter, format or token");
+    }
+    return job;
+  }
+
+  private ExportJob createJob() throws IOException, InterruptedException {
+    String token = definition.minToken();
+    long minPosition = token == null ? 0 : PositionToken.decode(topology.getClusterId(), token);
+    directory.claimForNewExport();
+    DurableCut cut =
+        new CutFreezer(
+                client,
+                "export to " + directory.getRoot(),
+                options.lease(),
+                options.diskBudgetBytes())
+            .freezeCut(minPosition, options.timeout());
+    try {
+      ExportJob job =
+          new ExportJob(
+              ExportJob.VERSION,
+              topology.getClusterId(),
+              Instant.now().toString(),
+              definition,
+              cut);
+      // A mistyped name must not leave a job that can be neither resumed nor replaced.
+      var _ = createPlans(job);
+      directory.writeJob(job);
+      return job;
+    } catch (IOException | RuntimeException e) {
+      client.releaseCut(cut.getAllHolders(topology), cut.frozenId());
+      throw e;
+    }
+  }
+
+  private ExportJob waitForJob() throws IOException, InterruptedException {
+    long startNanoTime = System.nanoTime();
+    while (System.nanoTime() - startNanoTime < options.timeout().toNanos()) {
+      Thread.sleep(JOB_POLL_INTERVAL);
+      ExportJob job = directory.findJob();
+      if (job != null) {
+        return job;
+      }
+    }
+    throw new ExportException(
+        "worker 0 has not started an export in %s within %s s; all workers must share that directory"
+            .formatted(directory.getRoot(), options.timeout().toSeconds()));
+  }
+
+  private List<TablePlan> createPlans(ExportJob job) {
+    return TablePlan.createAll(job, createReader(job, 0).readCatalog());
+  }
+
+  private ShardReader createReader(ExportJob job, int shard) {
+    return new ShardReader(client, job.cut(), shard, options.getReadPolicy());
+  }
+
+  private @Nullable Manifest exportUnderLease(ExportJob job)
+      throws IOException, InterruptedException {
+    List<NodeSpec> holders = job.cut().getAllHolders(topology);
+    long frozenId = job.cut().frozenId();
+    progress.printf(
+        "Exporting at %s, frozen on %s copies as cut %s.%n",
+        PositionToken.encode(job.clusterId(), job.cut().position()),
+        holders.size(),
+        HexFormat.of().toHexDigits(frozenId));
+    progress.flush();
+    // Two threads, so that a slow progress report cannot delay a renewal.
+    try (ScheduledExecutorService timer = Executors.newScheduledThreadPool(2)) {
+      var _ =
+          timer.scheduleWithFixedDelay(
+              () -> client.renewLease(holders, frozenId, options.lease()),
+              0,
+              Math.min(options.lease().toMillis() / 4, MAX_RENEWAL_INTERVAL.toMillis()),
+              MILLISECONDS);
+      List<TablePlan> plans = createPlans(job);
+      exportShards(job, plans, timer);
+      return writeManifestIfComplete(job, plans);
+    } catch (CutLostException e) {
+      client.releaseCut(holders, frozenId);
+      Manifest manifest = directory.findManifest();
+      if (manifest != null) {
+        // Another worker completed the export, and released the cut.
+        return manifest;
+      }
+      throw new ExportException(e.getMessage() + " Start a new export in an empty directory.", e);
+    } catch (ExportException | IOException e) {
+      throw new ExportException(
+          (e instanceof IOException ? e : e.getMessage())
+              + " (--resume continues the export until its lease expires)",
+          e);
+    }
+  }
+
+  private void exportShards(ExportJob job, List<TablePlan> plans, ScheduledExecutorService timer)
+      throws IOException, InterruptedException {
+    List<Integer> shards = new ArrayList<>();
+    for (long shard = options.workerIndex();
+        shard < topology.getShardCount();
+        shard += options.workerCount()) {
+      if (directory.tryLockShard((int) shard)) {
+        shards.add((int) shard);
+      } else {
+        progress.println("Shard " + shard + " is left to the process that is exporting it.");
+      }
+    }
+    long bufferBytes =
+        Math.min(
+            MAX_BUFFER_BYTES, Runtime.getRuntime().maxMemory() / 4 / Math.max(1, shards.size()));
+    ShardExporter.Context context =
+        new ShardExporter.Context(
+            directory,
+            definition.format(),
+            plans,
+            options,
+            bufferBytes,
+            new LongAdder(),
+            new LongAdder());
+    List<ShardExporter> exporters = new ArrayList<>();
+    for (int shard : shards) {
+      exporters.add(new ShardExporter(context, shard, createReader(job, shard)));
+    }
+    ProgressReporter reporter = new ProgressReporter(context, exporters, progress);
+    long intervalMillis = PROGRESS_INTERVAL.toMillis();
+    Future<?> reports =
+        timer.scheduleWithFixedDelay(
+            reporter::printProgress, intervalMillis, intervalMillis, MILLISECONDS);
+    runInParallel(exporters);
+    reports.cancel(false);
+    reporter.printSummary();
+  }
+
+  /** Runs each exporter on its own thread, and stops all of them at the first failure. */
+  private static void runInParallel(List<ShardExporter> exporters)
+      throws IOException, InterruptedException {
+    ExecutorService executor = Executors.newCachedThreadPool();
+    try {
+      CompletionService<ShardExporter> results = new ExecutorCompletionService<>(executor);
+      for (ShardExporter exporter : exporters) {
+        var _ =
+            results.submit(() -> {
+              exporter.exportTables();
+              return exporter;
+            });
+      }
+      for (int count = 0; count < exporters.size(); count++) {
+        results.take().get();
+      }
+    } catch (ExecutionException e) {
+      switch (e.getCause()) {
+        case IOException cause -> throw cause;
+        case RuntimeException cause -> throw cause;
+        case null, default -> throw new IllegalStateException(e);
+      }
+    } finally {
+      executor.shutdownNow();
+      executor.close();
+    }
+  }
+
+  private @Nullable Manifest writeManifestIfComplete(ExportJob job, List<TablePlan> plans)
+      throws IOException {
+    List<ShardProgress> states = new ArrayList<>();
+    for (int shard = 0; shard < topology.getShardCount(); shard++) {
+      states.add(directory.readState(shard));
+    }
+    if (states.stream().anyMatch(state -> state.tableIndex() < plans.size())) {
+      return null;
+    }
+    Manifest manifest = Manifest.create(job, plans, states);
+    directory.writeManifest(manifest);
+    return manifest;
+  }
+}

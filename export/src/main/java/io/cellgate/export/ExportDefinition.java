@@ -1,0 +1,21 @@
+package io.cellgate.export;
+
+import io.cellgate.export.format.FileFormat;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an export contains. Every worker and every resumed run must agree on it.
+ *
+ * @param minToken a position token that the cut must cover
+ */
+public record ExportDefinition(
+    String database, List<Table> tables, FileFormat format, @Nullable String minToken) {
+  /**
+   * One table of the export.
+   *
+   * @param columns empty for all
+   * @param filter a SQL condition
+   */
+  public record Table(String name, List<String> columns, @Nullable String filter) {}
+}

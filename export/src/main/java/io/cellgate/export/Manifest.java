@@ -1,0 +1,76 @@
+package io.cellgate.export;
+
+import io.cellgate.core.position.PositionToken;
+import io.cellgate.export.cut.DurableCut;
+import io.cellgate.export.format.FileFormat;
+import io.cellgate.sql.schema.ColumnDefinition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The contents of manifest.json, whose presence marks an export as complete.
+ *
+ * @param token the position token of the cut
+ */
+public record Manifest(
+    int version,
+    String database,
+    FileFormat format,
+    String token,
+    long position,
+    String startTime,
+    List<Shard> shards,
+    List<Table> tables) {
+  static final int VERSION = 1;
+
+  /** {@code logIndex} is that of the shard's last entry in the cut. */
+  public record Shard(int shard, long logIndex) {}
+
+  /** One table, and its files in shard and key order. */
+  public record Table(
+      String name,
+      List<Column> columns,
+      @Nullable String filter,
+      long rowCount,
+      List<DataFile> files) {}
+
+  /** {@code type} is the SQL type. */
+  public record Column(String name, String type, boolean nullable) {}
+
+  /** {@code path} is relative to the manifest. */
+  public record DataFile(String path, int shard, long rowCount, long byteCount, String sha256) {}
+
+  static Manifest create(ExportJob job, List<TablePlan> plans, List<ShardProgress> states) {
+    DurableCut cut = job.cut();
+    List<Table> tables = new ArrayList<>();
+    for (TablePlan plan : plans) {
+      int tableIndex = tables.size();
+      List<DataFile> files =
+          states.stream().flatMap(state -> state.getFiles(tableIndex).stream()).toList();
+      tables.add(
+          new Table(
+              plan.getName(),
+              plan.getColumns().stream().map(Manifest::describeColumn).toList(),
+              job.definition().tables().get(tableIndex).filter(),
+              files.stream().mapToLong(DataFile::rowCount).sum(),
+              files));
+    }
+    return new Manifest(
+        VERSION,
+        job.definition().database(),
+        job.definition().format(),
+        PositionToken.encode(job.clusterId(), cut.position()),
+        cut.position(),
+        job.startTime(),
+        IntStream.range(0, states.size())
+            .mapToObj(shard -> new Shard(shard, cut.shards().get(shard).logIndex()))
+            .toList(),
+        tables);
+  }
+
+  private static Column describeColumn(ColumnDefinition column) {
+    return new Column(column.name(), column.type().toSql(), column.nullable());
+  }
+}

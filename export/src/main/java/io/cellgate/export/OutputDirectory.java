@@ -1,0 +1,184 @@
+package io.cellgate.export;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.cellgate.export.format.FileFormat;
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The files of an export, which all of its workers share. A file is written under {@code .work} and
+ * gets its final name only when it is complete and durable.
+ *
+ * <pre>
+ * TABLE/shard-SSSS-PPPPP.parquet   manifest.json
+ * .work/job.json   .work/shard-S.json   .work/shard-S.tmp   .work/lock
+ * </pre>
+ */
+final class OutputDirectory implements AutoCloseable {
+  private static final ObjectMapper MAPPER =
+      JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
+  private static final String WORK_DIRECTORY = ".work";
+
+  private final Path root;
+  private final Path workDirectory;
+  private @Nullable FileChannel lockFile;
+
+  OutputDirectory(Path root) {
+    this.root = root.toAbsolutePath().normalize();
+    this.workDirectory = this.root.resolve(WORK_DIRECTORY);
+  }
+
+  Path getRoot() {
+    return root;
+  }
+
+  /** Takes the directory for a new export, which must not mix with any other files. */
+  void claimForNewExport() throws IOException {
+    Files.createDirectories(root);
+    try (Stream<Path> entries = Files.list(root)) {
+      if (entries.anyMatch(entry -> !entry.equals(workDirectory))) {
+        throw new ExportException(root + " is not empty; choose another --output");
+      }
+    }
+    if (!tryLock(0) || findJob() != null) {
+      throw new ExportException("another process is starting an export in " + root);
+    }
+    syncPath(requireNonNull(root.getParent()));
+  }
+
+  /** Takes {@code shard} until this object is closed; false if another process has it. */
+  boolean tryLockShard(int shard) throws IOException {
+    return tryLock(shard + 1L);
+  }
+
+  @Nullable ExportJob findJob() throws IOException {
+    ExportJob job = readJson(workDirectory.resolve("job.json"), ExportJob.class);
+    if (job != null && job.version() != ExportJob.VERSION) {
+      throw new ExportException(
+          "the export in %s has format version %s, expected %s"
+              .formatted(root, job.version(), ExportJob.VERSION));
+    }
+    return job;
+  }
+
+  void writeJob(ExportJob job) throws IOException {
+    writeJson(workDirectory.resolve("job.json"), job);
+    syncPath(root);
+  }
+
+  ShardProgress readState(int shard) throws IOException {
+    return Objects.requireNonNullElse(
+        readJson(getStateFile(shard), ShardProgress.class), ShardProgress.INITIAL);
+  }
+
+  void writeState(int shard, ShardProgress state) throws IOException {
+    writeJson(getStateFile(shard), state);
+  }
+
+  @Nullable Manifest findManifest() throws IOException {
+    return readJson(root.resolve("manifest.json"), Manifest.class);
+  }
+
+  /** Writes {@code manifest}, after checking that each of its files is still there. */
+  void writeManifest(Manifest manifest) throws IOException {
+    for (Manifest.Table table : manifest.tables()) {
+      for (Manifest.DataFile file : table.files()) {
+        Path path = root.resolve(file.path());
+        if (!Files.exists(path) || Files.size(path) != file.byteCount()) {
+          throw new ExportException(
+              path + " was deleted or changed during the export; start a new export");
+        }
+      }
+    }
+    writeJson(root.resolve("manifest.json"), manifest);
+  }
+
+  Path getTemporaryFile(int shard) {
+    return workDirectory.resolve("shard-" + shard + ".tmp");
+  }
+
+  /** Gives the shard's temporary file its final name, and returns that relative to the root. */
+  String publishFile(String table, int shard, int part, FileFormat format) throws IOException {
+    // A table can have any name, such as "../x" or "manifest.json".
+    String directory = URLEncoder.encode(table, UTF_8).replace(".", "%2E").replace("*", "%2A");
+    String path =
+        String.format(
+            Locale.ROOT, "%s/shard-%04d-%05d.%s", directory, shard, part, format.getExtension());
+    Files.createDirectories(root.resolve(directory));
+    syncPath(root);
+    moveDurably(getTemporaryFile(shard), root.resolve(path));
+    return path;
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (lockFile != null) {
+      lockFile.close();
+    }
+  }
+
+  /** All locks are ranges of one file, since closing any descriptor of a file drops its locks. */
+  private boolean tryLock(long offset) throws IOException {
+    if (lockFile == null) {
+      Files.createDirectories(workDirectory);
+      lockFile = FileChannel.open(workDirectory.resolve("lock"), CREATE, WRITE);
+    }
+    try {
+      return lockFile.tryLock(offset, 1, false) != null;
+    } catch (OverlappingFileLockException _) {
+      return false;
+    }
+  }
+
+  private Path getStateFile(int shard) {
+    return workDirectory.resolve("shard-" + shard + ".json");
+  }
+
+  private static <T> @Nullable T readJson(Path file, Class<T> type) throws IOException {
+    try {
+      return MAPPER.readValue(Files.readAllBytes(file), type);
+    } catch (NoSuchFileException _) {
+      return null;
+    } catch (IOException e) {
+      throw new ExportException("cannot read " + file + ": " + e.getMessage(), e);
+    }
+  }
+
+  private void writeJson(Path file, Object value) throws IOException {
+    Path temporaryFile = workDirectory.resolve(UUID.randomUUID() + ".tmp");
+    Files.writeString(
+        temporaryFile, MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(value) + "\n");
+    moveDurably(temporaryFile, file);
+  }
+
+  private static void moveDurably(Path source, Path target) throws IOException {
+    syncPath(source);
+    Files.move(source, target, ATOMIC_MOVE);
+    syncPath(requireNonNull(target.getParent()));
+  }
+
+  private static void syncPath(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path, READ)) {
+      channel.force(true);
+    }
+  }
+}

@@ -1,0 +1,72 @@
+package io.cellgate.export;
+
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+
+/** Prints how far one process has come. Fractions are of the tables' size on disk. */
+final class ProgressReporter {
+  private static final double BYTES_PER_MEGABYTE = 1e6;
+
+  private final ShardExporter.Context context;
+  private final List<ShardExporter> exporters;
+  private final PrintWriter output;
+  private final long initialBytes;
+  private final long startNanoTime;
+
+  ProgressReporter(
+      ShardExporter.Context context, List<ShardExporter> exporters, PrintWriter output) {
+    this.context = context;
+    this.exporters = exporters;
+    this.output = output;
+    this.initialBytes = estimateRemainingBytes();
+    this.startNanoTime = System.nanoTime();
+  }
+
+  void printProgress() {
+    double fraction = 1 - (double) estimateRemainingBytes() / Math.max(1, initialBytes);
+    printLine(
+        fraction <= 0
+            ? "0%"
+            : String.format(
+                Locale.ROOT,
+                "%d%%, %s left",
+                (int) (100 * fraction),
+                formatSeconds(getElapsedSeconds() * (1 - fraction) / fraction)));
+  }
+
+  void printSummary() {
+    printLine("100%, took " + formatSeconds(getElapsedSeconds()));
+  }
+
+  private void printLine(String status) {
+    double megabytes = context.scannedBytes().sum() / BYTES_PER_MEGABYTE;
+    output.printf(
+        Locale.ROOT,
+        "%,d rows, %,.1f MB read at %,.1f MB/s: %s%n",
+        context.rowCount().sum(),
+        megabytes,
+        megabytes / getElapsedSeconds(),
+        status);
+    output.flush();
+  }
+
+  private long estimateRemainingBytes() {
+    return exporters.parallelStream().mapToLong(ShardExporter::estimateRemainingBytes).sum();
+  }
+
+  private double getElapsedSeconds() {
+    return (System.nanoTime() - startNanoTime) / 1e9;
+  }
+
+  private static String formatSeconds(double seconds) {
+    Duration duration = Duration.ofSeconds(Math.round(seconds));
+    return String.format(
+        Locale.ROOT,
+        "%d:%02d:%02d",
+        duration.toHours(),
+        duration.toMinutesPart(),
+        duration.toSecondsPart());
+  }
+}

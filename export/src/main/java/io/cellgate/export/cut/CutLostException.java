@@ -1,0 +1,12 @@
+package io.cellgate.export.cut;
+
+import io.cellgate.export.ExportException;
+
+/** No copy of some shard holds the frozen cut any more, so the export cannot be resumed. */
+public final class CutLostException extends ExportException {
+  private static final long serialVersionUID = 1L;
+
+  CutLostException(String message) {
+    super(message);
+  }
+}

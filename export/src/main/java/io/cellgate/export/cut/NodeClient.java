@@ -1,0 +1,107 @@
+package io.cellgate.export.cut;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cellgate.core.position.PositionClock;
+import io.cellgate.core.topology.NodeSpec;
+import io.cellgate.core.topology.Topology;
+import io.cellgate.transport.netty.EventLoops;
+import io.cellgate.transport.netty.Membership;
+import io.cellgate.transport.netty.NettyEventLoop;
+import io.cellgate.transport.netty.NettyNetwork;
+import io.cellgate.transport.protocol.NodeLink;
+import io.cellgate.transport.protocol.Reply;
+import io.cellgate.transport.protocol.Request;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** An operator's connections to the nodes. It needs no router. Thread-safe. */
+public final class NodeClient implements AutoCloseable {
+  private final Topology topology;
+  private final EventLoops loops = new EventLoops("export-network", 1, this::recordFailure);
+  private final NettyEventLoop loop = loops.getLoops().getFirst();
+  private final PositionClock clock;
+  private final Map<String, NodeLink> links = new HashMap<>();
+  private volatile @Nullable Throwable failure;
+
+  public NodeClient(Topology topology, Membership membership) {
+    this.topology = topology;
+    this.clock = new PositionClock(System::nanoTime, topology.getInitialPosition());
+    NettyNetwork network = new NettyNetwork(loop, membership);
+    for (NodeSpec node : topology.getNodes()) {
+      links.put(node.id(), new NodeLink(node.id(), loop, network, clock, _ -> {}));
+    }
+  }
+
+  public Topology getTopology() {
+    return topology;
+  }
+
+  /** Returns the frozen cuts and the role of each node that answers, in topology order. */
+  public Map<NodeSpec, Reply.FrozenList> listFrozenCuts() {
+    Map<NodeSpec, Reply.FrozenList> lists = new LinkedHashMap<>();
+    callAll(topology.getNodes(), new Request.ListFrozen())
+        .forEach((node, reply) -> {
+          if (reply instanceof Reply.FrozenList list) {
+            lists.put(node, list);
+          }
+        });
+    return lists;
+  }
+
+  /** Releases {@code frozenId} on those of {@code nodes} that are reachable, and waits for them. */
+  public void releaseCut(List<NodeSpec> nodes, long frozenId) {
+    renewLease(nodes, frozenId, Duration.ZERO);
+    // A node handles a connection's requests in order.
+    callAll(nodes, new Request.ListFrozen());
+  }
+
+  /** Restarts the lease of {@code frozenId}, without waiting for the nodes. */
+  public void renewLease(List<NodeSpec> nodes, long frozenId, Duration lease) {
+    Request request = new Request.RenewFrozen(frozenId, lease.toNanos());
+    loop.execute(() -> nodes.forEach(node -> getLink(node).send(request)));
+  }
+
+  /** Returns a position at or above the clock of every node that has answered. */
+  public long getPosition() {
+    return clock.getPosition();
+  }
+
+  Map<NodeSpec, Reply> callAll(List<NodeSpec> nodes, Request request) {
+    Map<NodeSpec, CompletableFuture<Reply>> futures = new LinkedHashMap<>();
+    nodes.forEach(node -> futures.put(node, call(node, request)));
+    Map<NodeSpec, Reply> replies = new LinkedHashMap<>();
+    futures.forEach((node, future) -> replies.put(node, future.join()));
+    return replies;
+  }
+
+  /** The reply is {@link Reply.Unavailable} if the node is silent or takes over a minute. */
+  CompletableFuture<Reply> call(NodeSpec node, Request request) {
+    CompletableFuture<Reply> reply = new CompletableFuture<>();
+    Throwable cause = failure;
+    if (cause != null) {
+      throw new IllegalStateException("The network thread has failed", cause);
+    }
+    loop.execute(() -> getLink(node).call(request, reply::complete));
+    return reply.completeOnTimeout(new Reply.Unavailable(true), 1, TimeUnit.MINUTES);
+  }
+
+  @Override
+  public void close() {
+    loops.close();
+  }
+
+  private NodeLink getLink(NodeSpec node) {
+    return requireNonNull(links.get(node.id()));
+  }
+
+  private void recordFailure(Throwable cause) {
+    failure = cause;
+  }
+}

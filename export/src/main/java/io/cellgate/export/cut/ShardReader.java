@@ -1,0 +1,181 @@
+package io.cellgate.export.cut;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.runtime.Callback;
+import io.cellgate.core.shard.KeyRange;
+import io.cellgate.core.shard.Page;
+import io.cellgate.core.shard.ShardRequest;
+import io.cellgate.core.shard.ShardSession;
+import io.cellgate.core.topology.NodeSpec;
+import io.cellgate.export.ExportException;
+import io.cellgate.sql.catalog.Catalog;
+import io.cellgate.sql.catalog.CatalogReader;
+import io.cellgate.transport.protocol.Reply;
+import io.cellgate.transport.protocol.Request;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one shard of a {@link DurableCut} from whichever replica holds it. Calls block. */
+public final class ShardReader {
+  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+
+  /** A page that has yielded for this long is read anyway, so that the export always advances. */
+  private static final long MAX_YIELD_NANOS = SECONDS.toNanos(1);
+
+  /**
+   * How to choose among the holders.
+   *
+   * @param site whose holder is tried first, or null for any
+   * @param yields whether busy replicas may refuse pages
+   * @param timeout how long a page may take while no holder serves it
+   */
+  public record Policy(@Nullable String site, boolean yields, Duration timeout) {}
+
+  private final NodeClient client;
+  private final long frozenId;
+  private final int shard;
+  private final Policy policy;
+  private final List<NodeSpec> holders;
+  private volatile int holderIndex;
+
+  public ShardReader(NodeClient client, DurableCut cut, int shard, Policy policy) {
+    this.client = client;
+    this.frozenId = cut.frozenId();
+    this.shard = shard;
+    this.policy = policy;
+    this.holders = cut.getHolders(client.getTopology(), shard);
+    int localIndex = holders.stream().map(NodeSpec::site).toList().indexOf(policy.site());
+    this.holderIndex = localIndex >= 0 ? localIndex : holders.size() - 1;
+  }
+
+  /** A page that was requested. The node produces it while the caller does other work. */
+  public final class PendingPage {
+    private final ShardRequest work;
+    private final CompletableFuture<Reply> firstReply;
+
+    private PendingPage(ShardRequest work) {
+      this.work = work;
+      this.firstReply = send(work, policy.yields());
+    }
+
+    /** Waits for the page, and tries the holders in turn if the first one fails. */
+    public Page getPage() throws InterruptedException {
+      long startNanoTime = System.nanoTime();
+      Map<String, Reply> failures = new TreeMap<>();
+      Reply reply = firstReply.join();
+      for (int attemptCount = 1; !(reply instanceof Reply.Rows); attemptCount++) {
+        failures.put(holders.get(holderIndex).id(), reply);
+        long elapsedNanos = System.nanoTime() - startNanoTime;
+        requireRetryable(reply, failures, elapsedNanos);
+        holderIndex = (holderIndex + 1) % holders.size();
+        if (attemptCount % holders.size() == 0) {
+          Thread.sleep(RETRY_DELAY);
+        }
+        reply = send(work, policy.yields() && elapsedNanos < MAX_YIELD_NANOS).join();
+      }
+      return ((Reply.Rows) reply).page();
+    }
+  }
+
+  /** Sends {@code work}. The previous page must have been received. */
+  public PendingPage requestPage(ShardRequest work) {
+    return new PendingPage(work);
+  }
+
+  /** Returns the disk size of {@code range}, or 0 if no holder tells it. Thread-safe. */
+  public long estimateBytes(KeyRange range) {
+    for (int offset = 0; offset < holders.size(); offset++) {
+      NodeSpec holder = holders.get((holderIndex + offset) % holders.size());
+      if (client.call(holder, new Request.MeasureFrozen(frozenId, range)).join()
+          instanceof Reply.Size(long byteCount)) {
+        return byteCount;
+      }
+    }
+    return 0;
+  }
+
+  /** Returns the catalog as of the cut. */
+  public Catalog readCatalog() {
+    AtomicReference<@Nullable Catalog> result = new AtomicReference<>();
+    CatalogReader.readCatalog(
+        new BlockingSession(),
+        shard,
+        Callback.of(
+            result::set,
+            error -> {
+              throw error;
+            }));
+    return requireNonNull(result.get());
+  }
+
+  private CompletableFuture<Reply> send(ShardRequest work, boolean yields) {
+    return client.call(holders.get(holderIndex), new Request.ScanFrozen(frozenId, yields, work));
+  }
+
+  private void requireRetryable(Reply reply, Map<String, Reply> failures, long elapsedNanos) {
+    if (reply instanceof Reply.Failed(DatabaseException error)
+        && Stream.of(
+                ClusterError.FROZEN_CUT_UNAVAILABLE,
+                ClusterError.NOT_FRESH,
+                ClusterError.OVERLOADED,
+                ClusterError.INTERNAL)
+            .noneMatch(error::hasCode)) {
+      throw error;
+    }
+    if (failures.values().stream().filter(ShardReader::isCutMissing).count() == holders.size()) {
+      throw new CutLostException(
+          "the frozen cut of shard " + shard + " is gone. " + describeFailures(failures));
+    }
+    if (failures.size() == holders.size() && elapsedNanos >= policy.timeout().toNanos()) {
+      throw new ExportException(
+          "no replica has served shard %s for %s s. %s"
+              .formatted(shard, policy.timeout().toSeconds(), describeFailures(failures)));
+    }
+  }
+
+  private static boolean isCutMissing(Reply reply) {
+    return reply instanceof Reply.Failed(DatabaseException error)
+        && error.hasCode(ClusterError.FROZEN_CUT_UNAVAILABLE);
+  }
+
+  private static String describeFailures(Map<String, Reply> failures) {
+    return failures.entrySet().stream()
+        .map(failure ->
+            failure.getValue() instanceof Reply.Failed(DatabaseException error)
+                ? error.getMessage() + "."
+                : "Copy " + failure.getKey() + " is unreachable.")
+        .collect(Collectors.joining(" "));
+  }
+
+  /** Completes each batch, of one request, before {@link #execute} returns. */
+  private final class BlockingSession implements ShardSession {
+    @Override
+    public void execute(List<ShardRequest> requests, Callback<List<Page>> callback) {
+      try {
+        callback.onSuccess(List.of(requestPage(requests.getFirst()).getPage()));
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+        callback.onFailure(ClusterError.INTERRUPTED.toException("The export was interrupted"));
+      }
+    }
+
+    @Override
+    public long getPosition() {
+      return 0;
+    }
+
+    @Override
+    public void close() {}
+  }
+}

@@ -1,0 +1,92 @@
+package io.cellgate.node.read;
+
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.node.service.Call;
+import io.cellgate.storage.Checkpoint;
+import io.cellgate.storage.Engine;
+import io.cellgate.transport.protocol.FreezeTerms;
+import io.cellgate.transport.protocol.FrozenCutStatus;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** One frozen cut of this copy. It starts as a {@link FrozenView} and can become a checkpoint. */
+final class HeldCut {
+  private static final int FORMAT_VERSION = 1;
+
+  final FreezeTerms terms;
+  final long position;
+  final long logIndex;
+
+  /** The Freeze requests that are answered once the cut is durable. */
+  final List<Call> waitingCalls = new ArrayList<>();
+
+  Engine.Snapshot view;
+  long expiryNanoTime;
+
+  /** Until this time, the engine is kept at or below the cut, so that it can become durable. */
+  long checkpointDeadlineNanoTime;
+
+  boolean checkpointRequested;
+  long retainedBytes;
+
+  /** Background tasks that use {@link #view}. It is closed only after the last of them. */
+  int taskCount;
+
+  HeldCut(FreezeTerms terms, long position, long logIndex, Engine.Snapshot view, long nanoTime) {
+    this.terms = terms;
+    this.position = position;
+    this.logIndex = logIndex;
+    this.view = view;
+    this.expiryNanoTime = nanoTime + terms.leaseNanos();
+    this.checkpointDeadlineNanoTime = nanoTime;
+  }
+
+  /** Returns the cut in {@code checkpoint}, or null if its description is damaged or unknown. */
+  static @Nullable HeldCut restore(Checkpoint checkpoint, long nanoTime) {
+    ByteReader reader = new ByteReader(checkpoint.getDescription());
+    if (reader.getRemaining() <= Integer.BYTES
+        || reader.readInt() != computeChecksum(reader)
+        || reader.readByte() != FORMAT_VERSION) {
+      return null;
+    }
+    return new HeldCut(
+        FreezeTerms.readFrom(reader), reader.readLong(), reader.readLong(), checkpoint, nanoTime);
+  }
+
+  byte[] encodeDescription() {
+    ByteWriter writer = new ByteWriter().writeByte(FORMAT_VERSION);
+    terms.writeTo(writer);
+    byte[] body = writer.writeLong(position).writeLong(logIndex).toByteArray();
+    return new ByteWriter()
+        .writeInt(computeChecksum(new ByteReader(body)))
+        .writeRaw(body)
+        .toByteArray();
+  }
+
+  long getId() {
+    return terms.frozenId();
+  }
+
+  boolean isDurable() {
+    return view instanceof Checkpoint;
+  }
+
+  FrozenCutStatus getStatus(long nanoTime) {
+    return new FrozenCutStatus(
+        getId(),
+        position,
+        terms.owner(),
+        isDurable(),
+        Math.max(0, expiryNanoTime - nanoTime),
+        retainedBytes);
+  }
+
+  private static int computeChecksum(ByteReader body) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(body.getBuffer(), body.getOffset(), body.getRemaining());
+    return (int) checksum.getValue();
+  }
+}

@@ -1,0 +1,25 @@
+package io.cellgate.storage;
+
+import io.cellgate.core.shard.KeyRange;
+import java.util.List;
+
+/**
+ * A state of an {@link Engine} that has its own files, and so survives a restart once it is
+ * complete. It shares unchanged files with the engine. Every method can block.
+ */
+public interface Checkpoint extends Engine.Snapshot {
+  /** Applies {@code writes} and durably stores {@code description}. Nothing changes afterwards. */
+  void complete(List<Write> writes, byte[] description);
+
+  byte[] getDescription();
+
+  /** Returns the size of the files that the engine itself no longer uses. */
+  long getRetainedBytes();
+
+  /** Returns an estimate of the bytes that {@code range} occupies on disk. */
+  long estimateBytes(KeyRange range);
+
+  /** Deletes the checkpoint in the background. Only {@link #getRetainedBytes} may overlap this. */
+  @Override
+  void close();
+}

@@ -1,0 +1,51 @@
+package io.cellgate.storage;
+
+import io.cellgate.core.shard.Cursor;
+import io.cellgate.core.shard.KeyRange;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link Checkpoint} that holds its own copy of the state, for tests and simulation. */
+public class MemoryCheckpoint implements Checkpoint {
+  private final MemoryEngine state;
+  private byte[] description = {};
+
+  /** Takes ownership of {@code state}. */
+  public MemoryCheckpoint(MemoryEngine state) {
+    this.state = state;
+  }
+
+  @Override
+  public void complete(List<Write> writes, byte[] newDescription) {
+    state.tryWrite(writes, List.of());
+    description = newDescription;
+  }
+
+  @Override
+  public byte[] getDescription() {
+    return description;
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    return state.get(key);
+  }
+
+  @Override
+  public Cursor scan(KeyRange range, boolean descending) {
+    return state.scan(range, descending);
+  }
+
+  @Override
+  public long getRetainedBytes() {
+    return 0;
+  }
+
+  @Override
+  public long estimateBytes(KeyRange range) {
+    return 0;
+  }
+
+  @Override
+  public void close() {}
+}

@@ -1,0 +1,187 @@
+package io.cellgate.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cellgate.core.shard.Cursor;
+import io.cellgate.core.shard.KeyRange;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.Cache;
+import org.rocksdb.LRUCache;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The checkpoints of a {@link RocksEngine}. Each is a RocksDB directory of hard links that is never
+ * compacted. Its description file is written last, and marks it as complete.
+ */
+final class RocksCheckpoints implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RocksCheckpoints.class);
+  private static final String DESCRIPTION_FILE = "DESCRIPTION";
+
+  /** Separate from the engine's cache, so that no checkpoint evicts the blocks of point reads. */
+  private static final long CACHE_BYTES = 8 << 20;
+
+  /** Each open table holds a descriptor and its top-level index. */
+  private static final int MAX_OPEN_FILES = 32;
+
+  private final Path root;
+  private final Executor disposalExecutor;
+  private final Supplier<Path> activePath;
+  private final Cache cache = new LRUCache(CACHE_BYTES, 0);
+  private final Set<RocksCheckpoint> openCheckpoints = ConcurrentHashMap.newKeySet();
+
+  /** {@code activePath} returns the directory of the engine's active generation. */
+  RocksCheckpoints(Path root, Executor disposalExecutor, Supplier<Path> activePath) {
+    this.root = root;
+    this.disposalExecutor = disposalExecutor;
+    this.activePath = activePath;
+  }
+
+  Checkpoint create(RocksDatabase source) {
+    Path path = root.resolve(UUID.randomUUID().toString());
+    try {
+      Files.createDirectories(root);
+      source.linkFiles(path);
+      return new RocksCheckpoint(path, new byte[0]);
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot create " + root, e);
+    } catch (RuntimeException e) {
+      EngineDirectory.deleteTree(path);
+      throw e;
+    }
+  }
+
+  /** Opens the complete checkpoints, and deletes those that are incomplete or damaged. */
+  void openStored() throws IOException {
+    if (!Files.exists(root)) {
+      return;
+    }
+    for (Path path : listFiles(root)) {
+      try {
+        var _ = new RocksCheckpoint(path, Files.readAllBytes(path.resolve(DESCRIPTION_FILE)));
+      } catch (IOException | UncheckedIOException | EngineCorruptedException e) {
+        LOGGER.warn(
+            "Deleting the checkpoint {}, which is incomplete or damaged: {}", path, e.toString());
+        EngineDirectory.deleteTree(path);
+      }
+    }
+  }
+
+  List<Checkpoint> getOpen() {
+    return List.copyOf(openCheckpoints);
+  }
+
+  /** Closes all checkpoints and keeps their files. */
+  @Override
+  public void close() {
+    for (RocksCheckpoint checkpoint : List.copyOf(openCheckpoints)) {
+      if (openCheckpoints.remove(checkpoint)) {
+        checkpoint.database.release();
+      }
+    }
+    cache.close();
+  }
+
+  private static List<Path> listFiles(Path directory) throws IOException {
+    try (Stream<Path> paths = Files.list(directory)) {
+      return paths.toList();
+    }
+  }
+
+  private final class RocksCheckpoint implements Checkpoint {
+    private final Path path;
+    private final RocksDatabase database;
+    private volatile byte[] description;
+
+    RocksCheckpoint(Path path, byte[] description) {
+      this.path = path;
+      this.description = description;
+      this.database =
+          new RocksDatabase(
+              path,
+              RocksOptions.create(cache, CACHE_BYTES)
+                  .setDisableAutoCompactions(true)
+                  .setMaxOpenFiles(MAX_OPEN_FILES),
+              disposalExecutor);
+      openCheckpoints.add(this);
+    }
+
+    @Override
+    public void complete(List<Write> writes, byte[] newDescription) {
+      database.writeBlocking(writes);
+      database.flush();
+      try {
+        EngineDirectory.writeAtomically(path.resolve(DESCRIPTION_FILE), newDescription);
+        EngineDirectory.sync(root);
+        EngineDirectory.sync(requireNonNull(root.getParent()));
+      } catch (IOException e) {
+        throw new UncheckedIOException("Cannot complete the checkpoint " + path, e);
+      }
+      description = newDescription;
+    }
+
+    @Override
+    public byte[] getDescription() {
+      return description;
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+      return database.get(key);
+    }
+
+    @Override
+    public Cursor scan(KeyRange range, boolean descending) {
+      return database.scanWithoutCaching(range, descending);
+    }
+
+    @Override
+    public long estimateBytes(KeyRange range) {
+      return database.estimateBytes(range);
+    }
+
+    @Override
+    public long getRetainedBytes() {
+      Path activeDirectory = activePath.get();
+      long byteCount = 0;
+      try {
+        for (Path file : listFiles(path)) {
+          Path activeFile = activeDirectory.resolve(requireNonNull(file.getFileName()));
+          byteCount += isSameFile(file, activeFile) ? 0 : Files.size(file);
+        }
+      } catch (NoSuchFileException _) {
+        // The checkpoint is being deleted.
+      } catch (IOException e) {
+        throw new UncheckedIOException("Cannot measure the checkpoint " + path, e);
+      }
+      return byteCount;
+    }
+
+    @Override
+    public void close() {
+      if (openCheckpoints.remove(this)) {
+        database.releaseAndDelete();
+      }
+    }
+
+    private static boolean isSameFile(Path file, Path other) throws IOException {
+      try {
+        return Files.isSameFile(file, other);
+      } catch (NoSuchFileException _) {
+        return false;
+      }
+    }
+  }
+}
