@@ -61,7 +61,7 @@ final class TokenWaitScenario implements FaultScenario {
         Verdict.requireAtMost(
             "router threads",
             run.findMax(HealthSample::routerThreadCount),
-            beforeConnecting.routerThreadCount(),
+            (double) beforeConnecting.routerThreadCount(),
             ""),
         Verdict.requireAtMost(
             "router memory growth per connection",
