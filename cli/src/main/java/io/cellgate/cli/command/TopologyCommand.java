@@ -38,10 +38,7 @@ final class TopologyCommand {
     }
   }
 
-  @Command(
-      name = "generate",
-      description =
-          "Writes a new cluster's topology file and secrets, with a router on every host.")
+  @Command(name = "generate", description = "Writes a new cluster's topology file and secrets.")
   static final class Generate implements Runnable, Placement.PortSource {
     @Spec private CommandSpec spec;
 
@@ -51,6 +48,12 @@ final class TopologyCommand {
         paramLabel = "SITE=HOST[,HOST...]",
         description = "A site and its hosts. Give three sites.")
     private List<String> sites;
+
+    @Option(
+        names = "--routers",
+        paramLabel = "SITE=HOST[,HOST...]",
+        description = "The hosts of a site's routers (default: every host of the site).")
+    private List<String> routers = new ArrayList<>();
 
     @Option(
         names = "--shards",
@@ -110,9 +113,18 @@ final class TopologyCommand {
               Duration.ZERO,
               ClusterSettings.DEFAULT_NODE_CACHE_MEBIBYTES,
               0);
+      Map<String, List<String>> hostsBySite = parseHostsBySite("--site", sites);
+      Map<String, List<String>> routerHostsBySite = parseHostsBySite("--routers", routers);
+      if (!hostsBySite.keySet().containsAll(routerHostsBySite.keySet())) {
+        throw new CommandException(
+            "--routers names the sites %s, expected only %s"
+                .formatted(routerHostsBySite.keySet(), hostsBySite.keySet()));
+      }
       ClusterConfig config =
           new ClusterConfig(
-              file, settings, Placement.placeProcesses(parseSites(), shardCount, this));
+              file,
+              settings,
+              Placement.placeProcesses(hostsBySite, routerHostsBySite, shardCount, this));
       for (Path path : List.of(config.getFile(), config.getSecrets().directory())) {
         if (Files.exists(path)) {
           throw new CommandException(
@@ -144,9 +156,9 @@ final class TopologyCommand {
       return mysqlPort;
     }
 
-    private Map<String, List<String>> parseSites() {
+    private static Map<String, List<String>> parseHostsBySite(String option, List<String> values) {
       Map<String, List<String>> hostsBySite = new TreeMap<>();
-      for (String text : sites) {
+      for (String text : values) {
         try {
           String[] parts = text.split("=", 2);
           if (parts.length < 2 || parts[1].isBlank()) {
@@ -160,7 +172,7 @@ final class TopologyCommand {
             throw new IllegalArgumentException("expected at least one host, and each only once");
           }
         } catch (IllegalArgumentException e) {
-          throw new CommandException("--site '" + text + "' is invalid: " + e.getMessage(), e);
+          throw new CommandException(option + " '" + text + "' is invalid: " + e.getMessage(), e);
         }
       }
       return hostsBySite;

@@ -1,5 +1,7 @@
 package io.cellgate.cli.config;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cellgate.cli.CommandException;
 import io.cellgate.transport.netty.Membership;
 import java.util.ArrayList;
@@ -13,6 +15,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Places each shard's five copies 2+2+1 over three sites, and validates such a placement. */
@@ -34,16 +37,28 @@ public final class Placement {
 
   private Placement() {}
 
-  /** Returns a router on every host, and each site's copies dealt round-robin to its hosts. */
+  /** Returns a router on every host, and each site's copies spread over its hosts. */
   public static List<ProcessConfig> placeProcesses(
       Map<String, List<String>> hostsBySite, int shardCount, PortSource ports) {
+    return placeProcesses(hostsBySite, Map.of(), shardCount, ports);
+  }
+
+  /** The routers of a site in {@code routerHostsBySite} run on those hosts only. */
+  public static List<ProcessConfig> placeProcesses(
+      Map<String, List<String>> hostsBySite,
+      Map<String, List<String>> routerHostsBySite,
+      int shardCount,
+      PortSource ports) {
+    List<String> sites = hostsBySite.keySet().stream().sorted().toList();
+    requireSiteCount(sites);
+    List<ProcessConfig> copies = createCopies(sites, shardCount);
+    Map<String, String> hostsById = assignHosts(sortNodes(copies), hostsBySite);
     List<ProcessConfig> processes = new ArrayList<>();
-    int siteIndex = 0;
-    for (Map.Entry<String, List<String>> entry : new TreeMap<>(hostsBySite).entrySet()) {
-      String site = entry.getKey();
-      List<String> hosts = entry.getValue();
-      for (int hostIndex = 0; hostIndex < hosts.size(); hostIndex++) {
-        String host = hosts.get(hostIndex);
+    for (String site : sites) {
+      List<String> routerHosts =
+          routerHostsBySite.getOrDefault(site, requireNonNull(hostsBySite.get(site)));
+      for (int hostIndex = 0; hostIndex < routerHosts.size(); hostIndex++) {
+        String host = routerHosts.get(hostIndex);
         processes.add(
             ProcessConfig.createRouter(
                 "router-" + site + "-" + hostIndex,
@@ -51,39 +66,68 @@ public final class Placement {
                 host,
                 ports.nextPort(host),
                 ports.nextPort(host),
-                ports.getMysqlPort(siteIndex)));
+                ports.getMysqlPort(sites.indexOf(site))));
       }
-      int placedCount = 0;
-      for (int shard = 0; shard < shardCount; shard++) {
-        int copyCount = (shard + 2) % SITE_COUNT == siteIndex ? 1 : MAX_COPIES_PER_SITE;
-        for (int copyIndex = 0; copyIndex < copyCount; copyIndex++) {
-          String host = hosts.get(placedCount++ % hosts.size());
+      for (ProcessConfig copy : copies) {
+        if (copy.site().equals(site)) {
+          String host = requireNonNull(hostsById.get(copy.id()));
           processes.add(
               ProcessConfig.createNode(
-                  "shard-" + shard + "-" + site + "-" + copyIndex,
-                  site,
-                  host,
-                  ports.nextPort(host),
-                  ports.nextPort(host),
-                  shard));
+                  copy.id(), site, host, ports.nextPort(host), ports.nextPort(host), copy.shard()));
         }
       }
-      siteIndex++;
     }
     return processes;
+  }
+
+  /** Returns every shard's copies, with no address yet. */
+  private static List<ProcessConfig> createCopies(List<String> sites, int shardCount) {
+    List<ProcessConfig> copies = new ArrayList<>();
+    for (int shard = 0; shard < shardCount; shard++) {
+      for (String site : sites) {
+        int copyCount = site.equals(sites.get((shard + 2) % SITE_COUNT)) ? 1 : MAX_COPIES_PER_SITE;
+        for (int copyIndex = 0; copyIndex < copyCount; copyIndex++) {
+          copies.add(
+              ProcessConfig.createNode(
+                  "shard-" + shard + "-" + site + "-" + copyIndex, site, "", 0, 0, shard));
+        }
+      }
+    }
+    return copies;
+  }
+
+  /**
+   * Returns a host for the id of each of {@code sortedCopies}: its site's least used one, apart
+   * from its shard's other copy where possible. All shards' preferred primaries go first, then the
+   * second choices, and so on, because the work of a copy depends on that rank.
+   */
+  private static Map<String, String> assignHosts(
+      List<ProcessConfig> sortedCopies, Map<String, List<String>> hostsBySite) {
+    Map<String, Set<Integer>> shardsByHost = new HashMap<>();
+    Function<String, Set<Integer>> getShards =
+        host -> shardsByHost.computeIfAbsent(host, _ -> new HashSet<>());
+    Map<String, String> hostsById = new HashMap<>();
+    for (int rank = 0; rank < COPY_COUNT; rank++) {
+      for (int index = rank; index < sortedCopies.size(); index += COPY_COUNT) {
+        ProcessConfig copy = sortedCopies.get(index);
+        String host =
+            Collections.min(
+                requireNonNull(hostsBySite.get(copy.site())),
+                Comparator.comparing(
+                        (String candidate) -> getShards.apply(candidate).contains(copy.shard()))
+                    .thenComparingInt(candidate -> getShards.apply(candidate).size()));
+        getShards.apply(host).add(copy.shard());
+        hostsById.put(copy.id(), host);
+      }
+    }
+    return hostsById;
   }
 
   /** Throws a {@link CommandException} that names the first fault of {@code processes}. */
   static void validateProcesses(List<ProcessConfig> processes) {
     validateIdsAndAddresses(processes);
     List<String> sites = processes.stream().map(ProcessConfig::site).distinct().sorted().toList();
-    if (sites.size() != SITE_COUNT) {
-      throw new CommandException(
-          "surviving a site loss takes exactly "
-              + SITE_COUNT
-              + " sites, but the site fields name "
-              + sites);
-    }
+    requireSiteCount(sites);
     for (String site : sites) {
       if (processes.stream()
           .noneMatch(process -> process.isRouter() && process.site().equals(site))) {
@@ -152,6 +196,16 @@ public final class Placement {
     return processes.stream()
         .filter(process -> !process.isRouter())
         .collect(Collectors.groupingBy(ProcessConfig::shard, TreeMap::new, Collectors.toList()));
+  }
+
+  private static void requireSiteCount(List<String> sites) {
+    if (sites.size() != SITE_COUNT) {
+      throw new CommandException(
+          "surviving a site loss takes exactly "
+              + SITE_COUNT
+              + " sites, but the site fields name "
+              + sites);
+    }
   }
 
   private static void validateIdsAndAddresses(List<ProcessConfig> processes) {

@@ -31,6 +31,7 @@ class UsageTest {
           topology generate --site a=h1 --site b=h2 --shards 1 --output DIR/t.json             | exactly 3 sites
           topology generate --site a=h1 --site b=h2 --site c=h1 --shards 1 --output DIR/t.json | host h1 is in both site
           topology generate --site a --shards 1 --output DIR/t.json                            | expected SITE=HOST
+          topology generate --site a=h1 --routers d=h2 --shards 1 --output DIR/t.json          | --routers names the sites [d]
           """)
   void reportsTheCause(String commandLine, String expectedMessage) {
     StringWriter errors = new StringWriter();

@@ -1,6 +1,7 @@
 package io.cellgate.cli.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import io.cellgate.core.topology.NodeSpec;
 import java.nio.file.Path;
@@ -14,6 +15,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PlacementTest {
   private final ClusterConfig config = TestConfigs.createConfig(Path.of("unused"), 24);
@@ -25,6 +28,35 @@ class PlacementTest {
     assertThat(countBy(streamShards().map(copies -> copies.getFirst().site())).values())
         .containsOnly(8L);
     assertThat(countBy(streamShards().map(copies -> copies.getFirst().host()))).hasSize(6);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4, 5, 8, 10, 20})
+  void spreadsPrimariesOverAnyHostCount(int hostsPerSite) {
+    ClusterConfig large = TestConfigs.createConfig(Path.of("unused"), 256, hostsPerSite, Map.of());
+    List<List<NodeSpec>> shards =
+        IntStream.range(0, 256).mapToObj(large.getTopology()::getCopies).toList();
+    assertThat(countBy(shards.stream().map(copies -> copies.getFirst().host())).values())
+        .hasSize(3 * hostsPerSite)
+        .allSatisfy(count -> assertThat(count).isCloseTo(256L / 3 / hostsPerSite, within(1L)));
+    assertThat(countBy(large.getNodes().stream().map(ProcessConfig::host)).values())
+        .allSatisfy(count -> assertThat(count).isCloseTo(1280L / 3 / hostsPerSite, within(2L)));
+    assertThat(shards)
+        .allSatisfy(
+            copies -> assertThat(copies).extracting(NodeSpec::host).doesNotHaveDuplicates());
+  }
+
+  @Test
+  void putsRoutersOnTheGivenHostsOnly() {
+    ClusterConfig dedicated =
+        TestConfigs.createConfig(
+            Path.of("unused"), 3, 1, Map.of("a", List.of("r1.example", "r2.example")));
+    assertThat(dedicated.getRouters())
+        .extracting(ProcessConfig::host)
+        .containsExactly("r1.example", "r2.example", "b1.example", "c1.example");
+    assertThat(dedicated.getNodes())
+        .extracting(ProcessConfig::host)
+        .containsOnly("a1.example", "b1.example", "c1.example");
   }
 
   @Test
