@@ -86,7 +86,8 @@ public final class SeedRun {
     Workload workload = simulation.startWorkload(sessionsPerSecond);
     FaultInjector faults = new FaultInjector(simulation.getCluster(), scheduler, random.split());
     faults.start();
-    scheduler.runFor(SECONDS.toNanos(random.nextLong(4, 18)));
+    // A few runs outlast the lease of a frozen cut and the longest pinned history.
+    scheduler.runFor(SECONDS.toNanos(random.nextInt(100) == 0 ? 70 : random.nextLong(4, 18)));
     faults.stop();
     // Clients keep running through the start of the recovery.
     scheduler.runFor(random.nextLong(SECONDS.toNanos(2)));

@@ -34,6 +34,7 @@ public enum FaultKind {
   /** A router hears old reports, so it keeps using a primary that was paused and replaced. */
   DEPOSED_PRIMARY,
   PRIMARY_TRANSFER,
+  DRAIN,
   RESOLVE_DELAY,
   /** Acknowledged transactions stay in doubt past the staleness bound, as a participant stops. */
   LONG_IN_DOUBT,

@@ -67,6 +67,7 @@ final class Faults {
       case DISK_LOSS_IN_QUORUM -> loseDiskInQuorum(durationNanos);
       case DEPOSED_PRIMARY -> deposeUnnoticed();
       case PRIMARY_TRANSFER -> applyToEach(List.of(targets.drawPrimary()), this::transferPrimary);
+      case DRAIN -> applyToEach(targets.drawNodes(), Faults::drain);
       case RESOLVE_DELAY -> delayResolves(targets.drawElement(cluster.getRouters()));
       case LONG_IN_DOUBT -> keepInDoubt();
       case COMMIT_STEP -> strikeAtCommitStep(durationNanos);
@@ -253,6 +254,11 @@ final class Faults {
     int copyIndex = random.nextInt(SimulatedCluster.COPY_COUNT);
     node.execute(shardNode -> shardNode.transferPrimary(copyIndex));
     return Cancellable.NONE;
+  }
+
+  private static Cancellable drain(SimulatedNode node) {
+    node.execute(shardNode -> shardNode.setDraining(true));
+    return () -> node.execute(shardNode -> shardNode.setDraining(false));
   }
 
   private Cancellable delayResolves(SimulatedRouter router) {

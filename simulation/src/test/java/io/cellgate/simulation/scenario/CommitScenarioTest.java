@@ -235,24 +235,18 @@ final class CommitScenarioTest extends Scenario {
 
   @Test
   void deadlockAcrossShardsAbortsOneTransactionPromptly() {
-    long delayNanos = MILLISECONDS.toNanos(200);
-    SessionRecord first =
-        start(
-            "a",
-            SessionPlan.create(
-                Mode.COMMIT,
-                Statement.create(Kind.APPEND, X),
-                Statement.create(Kind.APPEND, Y).withDelay(delayNanos)));
-    SessionRecord second =
-        start(
-            "b",
-            SessionPlan.create(
-                Mode.COMMIT,
-                Statement.create(Kind.APPEND, Y),
-                Statement.create(Kind.APPEND, X).withDelay(delayNanos)));
+    SessionRecord first = start("a", planWritesInOrder(X, Y));
+    SessionRecord second = start("b", planWritesInOrder(Y, X));
     runForMillis(1500);
 
     assertFailedWith(first.isSuccessful() ? second : first, ClusterError.CONFLICT);
     assertThat(countCommittedWrites(X, Y)).containsExactly(1, 1);
+  }
+
+  private static SessionPlan planWritesInOrder(Row first, Row second) {
+    return SessionPlan.create(
+        Mode.COMMIT,
+        Statement.create(Kind.APPEND, first),
+        Statement.create(Kind.APPEND, second).withDelay(MILLISECONDS.toNanos(200)));
   }
 }
