@@ -71,8 +71,9 @@ class BenchIT {
     BenchmarkResult result =
         new Benchmark(
                 target,
-                BenchmarkOptions.createDefault(dataset, 300, Duration.ZERO, Duration.ofSeconds(3)))
-            .run(corruptData, Map::of);
+                BenchmarkOptions.createDefault(dataset, 300, Duration.ZERO, Duration.ofSeconds(3)),
+                corruptData)
+            .run(Map::of);
 
     assertThat(result.violationCounts())
         .containsKeys(Violation.LOST_WRITE, Violation.WRONG_BALANCE);
