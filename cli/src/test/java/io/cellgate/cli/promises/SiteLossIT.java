@@ -56,13 +56,12 @@ class SiteLossIT extends AbstractFaultIT {
     BenchmarkResult result =
         new Benchmark(
                 target,
-                BenchmarkOptions.createDefault(dataset, 400, Duration.ZERO, Duration.ofSeconds(15)))
-            .run(
+                BenchmarkOptions.createDefault(dataset, 400, Duration.ZERO, Duration.ofSeconds(15)),
                 control -> {
                   control.sleepUntilSecond(3);
                   cluster.killSite(lostSite);
-                },
-                Map::of);
+                })
+            .run(Map::of);
 
     assertThat(result.violationExamples()).isEmpty();
     RequestSummary movedClients =
