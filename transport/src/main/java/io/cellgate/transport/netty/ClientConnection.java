@@ -79,11 +79,7 @@ final class ClientConnection extends NettyConnection {
                   protected void initChannel(Channel channel) {
                     PeerTls tls = network.getMembership().tls();
                     if (tls != null) {
-                      channel
-                          .pipeline()
-                          .addLast(
-                              tls.clientContext()
-                                  .newHandler(channel.alloc(), peer.host(), peer.port()));
+                      channel.pipeline().addLast(tls.createClientHandler(channel.alloc(), peer));
                     }
                     channel.pipeline().addLast(ClientConnection.this);
                   }

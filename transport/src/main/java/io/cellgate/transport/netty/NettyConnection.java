@@ -171,7 +171,13 @@ abstract sealed class NettyConnection extends ChannelInboundHandlerAdapter
   }
 
   final void onTick() {
-    if (++ticksSinceReceive > SILENCE_TIMEOUT_TICKS) {
+    // A TLS handshake delivers no bytes here, and abandoning a slow one only repeats its cost.
+    boolean isInTlsHandshake =
+        !authenticated
+            && channel != null
+            && channel.isActive()
+            && network.getMembership().tls() != null;
+    if (!isInTlsHandshake && ++ticksSinceReceive > SILENCE_TIMEOUT_TICKS) {
       abort("the peer was silent for " + SILENCE_TIMEOUT_NANOS / 1_000_000 + " ms");
     } else if (!authenticated) {
       if (++handshakeTicks > HANDSHAKE_TIMEOUT_TICKS) {

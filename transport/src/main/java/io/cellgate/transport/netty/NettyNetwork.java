@@ -134,7 +134,7 @@ public final class NettyNetwork implements Network {
     channel.config().setWriteBufferWaterMark(WATER_MARK);
     PeerTls tls = membership.tls();
     if (tls != null) {
-      channel.pipeline().addLast(tls.serverContext().newHandler(channel.alloc()));
+      channel.pipeline().addLast(tls.createServerHandler(channel.alloc()));
     }
     ServerConnection connection = new ServerConnection(this);
     connections.add(connection);

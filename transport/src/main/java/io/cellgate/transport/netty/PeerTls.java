@@ -1,11 +1,14 @@
 package io.cellgate.transport.netty;
 
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import javax.net.ssl.SSLException;
@@ -17,6 +20,13 @@ import javax.net.ssl.SSLPeerUnverifiedException;
  */
 public record PeerTls(SslContext clientContext, SslContext serverContext) {
   private static final String PROTOCOL = "TLSv1.3";
+
+  /**
+   * A restart brings many handshakes at once, each with tens of milliseconds of cryptography. On
+   * the event loop they would delay heartbeats. A connection has at most one task queued.
+   */
+  private static final Executor HANDSHAKE_EXECUTOR =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("tls").daemon().factory());
 
   /** Loads PEM files. */
   public static PeerTls load(Path authorityFile, Path certificateFile, Path keyFile)
@@ -33,6 +43,14 @@ public record PeerTls(SslContext clientContext, SslContext serverContext) {
             .trustManager(authorityFile.toFile())
             .clientAuth(ClientAuth.REQUIRE)
             .build());
+  }
+
+  SslHandler createServerHandler(ByteBufAllocator allocator) {
+    return serverContext.newHandler(allocator, HANDSHAKE_EXECUTOR);
+  }
+
+  SslHandler createClientHandler(ByteBufAllocator allocator, Peer peer) {
+    return clientContext.newHandler(allocator, peer.host(), peer.port(), HANDSHAKE_EXECUTOR);
   }
 
   /** Returns whether the verified peer certificate of {@code handler} has {@code commonName}. */
