@@ -15,10 +15,10 @@ import java.util.stream.Collectors;
  * rewrites padding, so that logs are truncated and copies need snapshots within one run.
  */
 public record ListTable(String database, int slotCount) {
-  private static final int PADDING_BYTES = 1500;
+  private static final int PADDING_BYTES = 4500;
 
   /** A SELECT without its first word, and the keys that it must answer for. */
-  record Query(String text, List<Long> keys) {}
+  record Query(String text, List<Long> parameters, List<Long> keys) {}
 
   public String getName() {
     return database + ".lists";
@@ -33,7 +33,7 @@ public record ListTable(String database, int slotCount) {
         CREATE TABLE IF NOT EXISTS %s (
           slot INT NOT NULL, id BIGINT NOT NULL, group_id BIGINT NOT NULL, version INT NOT NULL,
           elements TEXT NOT NULL, padding TEXT NOT NULL,
-          PRIMARY KEY (slot, id), KEY by_group (group_id, version)
+          PRIMARY KEY (slot, id), KEY by_group_0 (group_id, version)
         ) PARTITION BY KEY (slot)\
         """
             .formatted(getName()));
@@ -52,6 +52,12 @@ public record ListTable(String database, int slotCount) {
     return createQuery("WHERE " + formatKeyCondition(keys), keys);
   }
 
+  /** The only query with parameters, which makes it a prepared statement. */
+  Query selectKey(long key) {
+    return new Query(
+        formatSelect("WHERE slot = ? AND id = ?"), List.of(key % slotCount, key), List.of(key));
+  }
+
   Query lockKeys(List<Long> keys) {
     return createQuery("WHERE " + formatKeyCondition(keys) + " FOR UPDATE", keys);
   }
@@ -61,6 +67,14 @@ public record ListTable(String database, int slotCount) {
     return createQuery(
         "WHERE group_id BETWEEN %s AND %s".formatted(firstGroupId, firstGroupId + groupCount - 1),
         KeySpace.listKeys(firstGroupId, groupCount));
+  }
+
+  /** Returns repeatable statements that replace the secondary index by its next generation. */
+  List<String> formatIndexRebuild(int generation) {
+    return List.of(
+        "CREATE INDEX IF NOT EXISTS by_group_%s ON %s (group_id, version)"
+            .formatted(generation, getName()),
+        "DROP INDEX IF EXISTS by_group_%s ON %s".formatted(generation - 1, getName()));
   }
 
   /** Appends in the database, and creates the lists that are absent. */
@@ -103,7 +117,11 @@ public record ListTable(String database, int slotCount) {
   }
 
   private Query createQuery(String condition, List<Long> keys) {
-    return new Query("id, elements FROM " + getName() + " " + condition, keys);
+    return new Query(formatSelect(condition), List.of(), keys);
+  }
+
+  private String formatSelect(String condition) {
+    return "id, elements FROM " + getName() + " " + condition;
   }
 
   private String formatKeyCondition(List<Long> keys) {

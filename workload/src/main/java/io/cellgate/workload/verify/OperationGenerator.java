@@ -103,9 +103,9 @@ final class OperationGenerator {
   }
 
   private ListTable.Query drawQuery(long groupId) {
-    return switch (random.nextInt(4)) {
+    return switch (random.nextInt(5)) {
       case 0 -> table.selectGroups(groupId, 1);
-      case 1 -> table.selectKeys(KeySpace.drawKeys(groupId, 1, random));
+      case 1, 2 -> table.selectKey(KeySpace.drawKeys(groupId, 1, random).getFirst());
       default ->
           table.selectKeys(
               KeySpace.drawKeys(groupId, random.nextInt(2, KeySpace.GROUP_SIZE + 1), random));

@@ -9,6 +9,7 @@ import io.cellgate.workload.client.Target;
 import io.cellgate.workload.verify.history.Operation;
 import io.cellgate.workload.verify.history.Step;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
@@ -123,11 +124,7 @@ final class RecordingSession implements AutoCloseable {
 
   List<Step.Row> read(ListTable.Query query) throws SQLException {
     long startNanos = recording.getElapsedNanos();
-    List<Step.Row> rows =
-        Statements.queryRows(
-            getConnection(),
-            "SELECT " + hint + query.text(),
-            row -> new Step.Row(row.getLong(1), String.valueOf(row.getString(2))));
+    List<Step.Row> rows = queryRows("SELECT " + hint + query.text(), query.parameters());
     Set<Long> absentKeys = new LinkedHashSet<>(query.keys());
     rows.forEach(row -> absentKeys.remove(row.key()));
     absentKeys.forEach(key -> rows.add(new Step.Row(key, "")));
@@ -188,6 +185,20 @@ final class RecordingSession implements AutoCloseable {
     connection = null;
     isPrimaryMode = false;
     previousIndex = -1;
+  }
+
+  private List<Step.Row> queryRows(String sql, List<Long> parameters) throws SQLException {
+    Statements.RowMapper<Step.Row> mapper =
+        row -> new Step.Row(row.getLong(1), String.valueOf(row.getString(2)));
+    if (parameters.isEmpty()) {
+      return Statements.queryRows(getConnection(), sql, mapper);
+    }
+    try (PreparedStatement statement = getConnection().prepareStatement(sql)) {
+      for (int i = 0; i < parameters.size(); i++) {
+        statement.setLong(i + 1, parameters.get(i));
+      }
+      return Statements.mapRows(statement.executeQuery(), mapper);
+    }
   }
 
   private void resetOperation() {

@@ -42,6 +42,7 @@ public final class Verification {
   private static final Duration MAX_START_DELAY = Duration.ofSeconds(2);
   private static final Duration FINAL_READ_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration FINAL_READ_RETRY_DELAY = Duration.ofMillis(500);
+  private static final Duration INDEX_REBUILD_INTERVAL = Duration.ofSeconds(30);
   private static final Duration TIGHT_STALENESS = Duration.ofMillis(700);
 
   /** {@code rate} is in operations per second, over all routers. */
@@ -93,6 +94,7 @@ public final class Verification {
       for (int routerIndex = 0; routerIndex < target.routers().size(); routerIndex++) {
         tasks.addAll(createClients(recording, routerIndex));
       }
+      tasks.add(() -> rebuildIndexes(recording));
       Tasks.runAll(tasks, List.of());
       // After this, a replica may miss nothing, and commits with an unknown outcome have ended.
       Thread.sleep(RecordingSession.DEFAULT_STALENESS);
@@ -176,6 +178,30 @@ public final class Verification {
         } else {
           generator.runOperation(kind);
         }
+      }
+    }
+  }
+
+  /** Scans then use indexes that were built online, among the writes and the faults. */
+  private void rebuildIndexes(Recording recording) throws InterruptedException {
+    int generation = 1;
+    while (recording.getRemainingNanos() > INDEX_REBUILD_INTERVAL.toNanos()) {
+      Thread.sleep(INDEX_REBUILD_INTERVAL);
+      List<String> statements = table.formatIndexRebuild(generation);
+      int routerIndex = generation % target.routers().size();
+      try (RecordingSession session =
+          new RecordingSession(
+              target, recording, routerIndex, RecordingSession.DEFAULT_STALENESS)) {
+        boolean succeeded =
+            session.runOperation(
+                Operation.Kind.INDEX_REBUILD,
+                () -> {
+                  for (String statement : statements) {
+                    session.execute(statement);
+                  }
+                  return true;
+                });
+        generation += succeeded ? 1 : 0;
       }
     }
   }

@@ -13,7 +13,7 @@ import java.util.stream.Collectors;
 /** Checks a history against every promise. It needs no cluster. */
 public final class HistoryChecker {
   private static final Set<Integer> DOCUMENTED_ERROR_CODES =
-      Set.of(Operation.Failure.NO_RESPONSE, 1205, 1213, 9001, 9002, 9003, 9004, 9006);
+      Set.of(Operation.Failure.NO_RESPONSE, 1205, 1213, 1412, 9001, 9002, 9003, 9004, 9006);
 
   /** {@code maxStalenessNanos} is the age of the oldest write that any replica read missed. */
   public record Verdict(Violations violations, Availability availability, long maxStalenessNanos) {

@@ -44,6 +44,12 @@ public final class VerdictReport {
         history.faults().size(),
         writeCount,
         crossShardCount);
+    addLine(
+        "Index rebuilds: %d",
+        history.operations().stream()
+            .filter(operation -> operation.kind() == Operation.Kind.INDEX_REBUILD)
+            .filter(operation -> operation.outcome() == Operation.Outcome.SUCCEEDED)
+            .count());
     addLine("Errors by code (0 is no response): %s", errorCounts);
     addLine("Stalest replica read: %.3f s", verdict.maxStalenessNanos() / 1e9);
   }

@@ -32,6 +32,8 @@ public record Operation(
     PRIMARY_READ,
     AUTOCOMMIT_WRITE,
     WRITE_TRANSACTION,
+    /** Builds a new secondary index, then drops the old one. */
+    INDEX_REBUILD,
     /** A replica read after the load and the faults have ended. */
     FINAL_REPLICA_READ,
     /** A primary read after all else, which defines the order of each list. */
