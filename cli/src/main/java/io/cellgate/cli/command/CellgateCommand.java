@@ -4,6 +4,7 @@ import io.cellgate.cli.CommandException;
 import io.cellgate.cli.config.Durations;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -77,6 +78,8 @@ public final class CellgateCommand {
 
   private static int printFailure(Exception error, PrintWriter output) {
     if (error instanceof CommandException || error.getClass() == IOException.class) {
+      output.println("cellgate: " + error.getMessage());
+    } else if (error instanceof UncheckedIOException) {
       output.println("cellgate: " + error.getMessage());
     } else if (error instanceof IOException) {
       output.println("cellgate: " + error);

@@ -16,7 +16,6 @@ import io.cellgate.workload.verify.Verification;
 import io.cellgate.workload.verify.check.Availability;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -94,7 +93,7 @@ final class VerifyCommand implements Callable<Integer> {
     try (ClusterAdmin admin = new ClusterAdmin(config)) {
       runVerification(config, admin);
       return 0;
-    } catch (SQLException | IllegalArgumentException | UncheckedIOException e) {
+    } catch (SQLException | IllegalArgumentException e) {
       throw new CommandException(String.valueOf(e.getMessage()), e);
     } catch (InterruptedException e) {
       throw new CommandException("interrupted", e);

@@ -105,7 +105,7 @@ public final class Availability {
     if (outcome == Operation.Outcome.UNKNOWN) {
       return new Counts(0, 0, 0, 1, 0);
     }
-    return operation.errors().getLast().code() == Operation.Failure.CONFLICT
+    return operation.errors().getLast().isConflict()
         ? new Counts(0, 1, 0, 0, 0)
         : new Counts(0, 0, 1, 0, 0);
   }

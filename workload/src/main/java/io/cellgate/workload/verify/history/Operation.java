@@ -66,6 +66,12 @@ public record Operation(
     public static final int NO_RESPONSE = 0;
     public static final int CONFLICT = 1213;
     public static final int OUTCOME_UNKNOWN = 9004;
+    private static final int TABLE_CHANGED = 1412;
+
+    /** Returns whether another client of the run caused it, by a write or an index build. */
+    public boolean isConflict() {
+      return code == CONFLICT || code == TABLE_CHANGED;
+    }
   }
 
   /** Returns whether a client was told that this operation's appends are saved. */
