@@ -66,6 +66,6 @@ class SiteLossIT extends AbstractFaultIT {
     assertThat(result.violationExamples()).isEmpty();
     RequestSummary movedClients =
         result.summarizeRequests(key -> key.site().equals(lostSite) && key.second() >= 12);
-    assertThat(movedClients.selectCount()).as(TextReport.format(result)).isPositive();
+    assertThat(movedClients.selectCount()).as(TextReport.format(result, null)).isPositive();
   }
 }

@@ -51,7 +51,8 @@ class ReportTest {
     Percentiles latency = merged.summarizeRequests(_ -> true).latency();
     assertThat(latency.p50Millis()).isBetween(1.0, 1.01);
     assertThat(latency.p99Millis()).isBetween(100.0, 101.0);
-    assertThat(TextReport.format(merged)).contains("100 reads/s", "2 of 2", "Wrong answers: 2");
+    assertThat(TextReport.format(merged, null))
+        .contains("100 reads/s", "2 of 2", "Wrong answers: 2");
     assertThatThrownBy(() -> merged.merge(first)).hasMessageContaining("client [0]");
     assertThatThrownBy(() -> JsonReport.parse("{}")).hasMessageContaining("format_version");
   }
