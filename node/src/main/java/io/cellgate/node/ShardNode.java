@@ -57,6 +57,7 @@ public final class ShardNode {
   private boolean applyScheduled;
   private long applyDelayNanos;
   private boolean draining;
+  private boolean applyLagging;
 
   public ShardNode(
       Topology topology,
@@ -198,7 +199,8 @@ public final class ShardNode {
       scheduleApply();
     }
     // A primary acknowledges a write only after applying it, so a slow applier gives up the role.
-    log.setDraining(draining || isApplyLagging());
+    applyLagging = isApplyLagging();
+    log.setDraining(draining || applyLagging);
     if (primary != null) {
       primary.runMaintenance(reporter.getResolvedEverywhere());
     }
@@ -234,6 +236,11 @@ public final class ShardNode {
       if (ended != null) {
         ended.onDeposed();
       }
+    }
+
+    @Override
+    public boolean prepareTransfer() {
+      return primary == null || applyLagging || primary.prepareTransfer();
     }
 
     @Override

@@ -92,6 +92,14 @@ public interface ReplicatedLog {
     void onDeposed();
 
     /**
+     * Returns whether a planned transfer of the primary role may happen now. It is repeated for as
+     * long as the transfer is due, and must return true after a bounded time.
+     */
+    default boolean prepareTransfer() {
+      return true;
+    }
+
+    /**
      * The committed entry {@code index} was created after {@code nanoTime} on this process's clock.
      * Both values increase from call to call, and the call precedes the {@link #onCommit} that
      * first covers {@code index} whenever the proof is known by then. Primaries get proofs too.

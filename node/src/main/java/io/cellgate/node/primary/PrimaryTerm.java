@@ -31,12 +31,14 @@ public final class PrimaryTerm {
   private final LockTable locks = new LockTable();
   private final CommitLog commits;
   private final InDoubtRecovery recovery;
+  private final TransferGate transferGate;
   private final Map<TransactionKey, OpenTransaction> transactions = new LinkedHashMap<>();
 
   public PrimaryTerm(NodeContext context, Topology topology, Network network) {
     this.context = context;
     this.commits = new CommitLog(context, locks);
     this.recovery = new InDoubtRecovery(context, topology, network, commits);
+    this.transferGate = new TransferGate(context);
   }
 
   public void handle(Call call, Request.ForPrimary request) {
@@ -67,6 +69,10 @@ public final class PrimaryTerm {
     if (transaction == null) {
       if (!request.opens()) {
         failAsLost(call);
+        return;
+      }
+      if (!transferGate.admits(request)) {
+        call.reply(new Reply.Unavailable(false));
         return;
       }
       if (transactions.size() >= MAX_OPEN_TRANSACTIONS) {
@@ -132,6 +138,11 @@ public final class PrimaryTerm {
   public void onConnectionClosed(Connection connection) {
     abortAll(
         transaction -> transaction.connection.equals(connection), new Reply.Unavailable(false));
+  }
+
+  /** Holds new transactions back, and returns whether the role may now move to another copy. */
+  public boolean prepareTransfer() {
+    return transferGate.close() || transactions.isEmpty();
   }
 
   public void onDeposed() {

@@ -174,7 +174,7 @@ public final class Consensus {
   private boolean giveUpRole(Primary role, long now) {
     boolean blockedByDisk = role.isBlockedByOwnDisk();
     int successor = role.successorPolicy.chooseSuccessor(blockedByDisk, now);
-    if (successor >= 0) {
+    if (successor >= 0 && (blockedByDisk || copy.listener.prepareTransfer())) {
       stepDown("handing over to " + getCopyId(successor), now);
       transferCount.increment();
       host.send(successor, new TakeOver(log.getTerm(), log.getLast()));

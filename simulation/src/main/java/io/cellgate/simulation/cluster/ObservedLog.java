@@ -136,6 +136,11 @@ final class ObservedLog implements ReplicatedLog {
     }
 
     @Override
+    public boolean prepareTransfer() {
+      return listener.prepareTransfer();
+    }
+
+    @Override
     public void onFreshnessProof(long nanoTime, long index) {
       listener.onFreshnessProof(nanoTime, index);
     }

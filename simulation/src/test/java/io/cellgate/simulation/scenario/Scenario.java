@@ -47,9 +47,18 @@ abstract class Scenario {
   static final Row Y = new Row(1, 0);
 
   final Scheduler scheduler = new Scheduler(null);
-  final Simulation simulation = new Simulation(createConfig(), scheduler, new SplittableRandom(1));
-  final SimulatedCluster cluster = simulation.getCluster();
+  final Simulation simulation;
+  final SimulatedCluster cluster;
   private final List<Cancellable> faults = new ArrayList<>();
+
+  Scenario() {
+    this(createConfig());
+  }
+
+  Scenario(ClusterConfig config) {
+    simulation = new Simulation(config, scheduler, new SplittableRandom(1));
+    cluster = simulation.getCluster();
+  }
 
   /** Keeps no old log and forgets outcomes early, so that seconds of outage cross both limits. */
   private static ClusterConfig createConfig() {
