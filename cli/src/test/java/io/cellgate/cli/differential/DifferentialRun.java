@@ -46,7 +46,8 @@ final class DifferentialRun {
 
   private Report runStatements(int targetCount) {
     String database = "differential_" + seed;
-    define("SET NAMES utf8mb4 COLLATE utf8mb4_0900_ai_ci");
+    define(
+        new ExpressionGenerator(random, List.of()).expand("SET NAMES utf8mb4 COLLATE {collation}"));
     define("CREATE DATABASE " + database);
     define("USE " + database);
     List<Table> tables = createTables();

@@ -1,18 +1,20 @@
 package io.cellgate.cli.differential;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Expands templates such as {@code ABS({integer})} at random. Its expressions cannot fail, because
  * which rows a server evaluates, and so whether it meets an error, depends on its plan.
  */
 final class ExpressionGenerator {
-  private static final Pattern PLACEHOLDER = Pattern.compile("\\{([a-z_]+)}");
+  static final Pattern PLACEHOLDER = Pattern.compile("\\{([a-z_]+)}");
   private static final int MAX_DEPTH = 3;
 
   /** Placeholders that are not domains, with their alternatives. */
@@ -22,6 +24,7 @@ final class ExpressionGenerator {
           Map.entry("number", "{integer}|{decimal}|{double}"),
           Map.entry("unsigned", "CAST({wide_integer} AS UNSIGNED)"),
           Map.entry("count", "0|1|2|3|5|-1|-2|12"),
+          Map.entry("mixed_count", "{count}|1.5|-2.5|2.5e0|'12'|'1.5'|'12abc'|'abc'|0x10"),
           Map.entry("digits", "0|1|2|3|-1"),
           Map.entry("divisor", "2|3|-4|7|10"),
           Map.entry("ascii", "'a'|'B'|'abcabc'|','|'bc'|' '|'x,y'"),
@@ -87,6 +90,15 @@ final class ExpressionGenerator {
     return generateExpression(domain, 1 + random.nextInt(MAX_DEPTH));
   }
 
+  /** Returns the templates of every operator and function. */
+  static Stream<String> getOperations() {
+    return Stream.of(
+            Arrays.stream(Domain.values()).flatMap(domain -> domain.getTemplates().stream()),
+            Domain.splitAlternatives(RULES.get("condition")).stream(),
+            CONDITIONALS.stream().map(template -> template.replace("#", "{any}")))
+        .flatMap(templates -> templates);
+  }
+
   /** Returns a filter that an index on one of the first columns could serve. */
   String generateSeekCondition() {
     Column column = columns.get(random.nextInt(1 + random.nextInt(columns.size())));
@@ -116,7 +128,7 @@ final class ExpressionGenerator {
         .replaceAll(match -> Matcher.quoteReplacement(expandPlaceholder(match.group(1), depth)));
   }
 
-  private String expandPlaceholder(String name, int depth) {
+  String expandPlaceholder(String name, int depth) {
     if (!RULES.containsKey(name)) {
       return generateExpression(Domain.valueOf(name.toUpperCase(Locale.ROOT)), depth - 1);
     }
@@ -139,7 +151,7 @@ final class ExpressionGenerator {
         depth);
   }
 
-  private String generateLeaf(Domain domain) {
+  String generateLeaf(Domain domain) {
     List<Column> candidates = columns.stream().filter(column -> column.domain() == domain).toList();
     if (!candidates.isEmpty() && random.nextInt(3) > 0) {
       return choose(candidates).name();

@@ -26,7 +26,7 @@ final class QueryGenerator {
             ? generateJoin()
             : new Source(table.name(), table.columns(), table.getPrimaryKey());
     ExpressionGenerator expressions = new ExpressionGenerator(random, source.columns());
-    return switch (random.nextInt(12)) {
+    return switch (random.nextInt(13)) {
       case 0, 1, 2 -> generateAggregation(source, expressions);
       case 3 -> generateRiskyQuery(source, expressions);
       case 4 ->
@@ -37,6 +37,13 @@ final class QueryGenerator {
                       source.sql(),
                       generateWhere(random, expressions)),
               Kind.GROUPS);
+      case 5 ->
+          new GeneratedStatement(
+              "SELECT %s FROM %s"
+                  .formatted(
+                      new MixedTypeGenerator(random, source.columns()).generateSelectList(),
+                      source.sql()),
+              Kind.UNORDERED_ROWS);
       default -> generateSelect(source, expressions);
     };
   }

@@ -20,7 +20,7 @@ final class WriteGenerator {
   String generateWrite() {
     Column column = expressions.choose(table.getValueColumns());
     String update = "UPDATE " + table.name() + " SET " + column.name() + " = ";
-    return switch (random.nextInt(12)) {
+    return switch (random.nextInt(13)) {
       case 0, 1 -> generateInsert("INSERT", 1 + random.nextInt(3));
       case 2 -> generateInsert(expressions.expand("REPLACE|INSERT IGNORE"), 1 + random.nextInt(3));
       case 3 ->
@@ -53,6 +53,7 @@ final class WriteGenerator {
         yield "UPDATE %s SET %s = %s%s LIMIT 1"
             .formatted(table.name(), key.name(), generateValidLiteral(key), generateOrder());
       }
+      case 10 -> update + generateMixedValue(column) + generateOrder() + " LIMIT 1";
       default ->
           update
               + generateValueExpression(column)
@@ -105,6 +106,14 @@ final class WriteGenerator {
     return column.type().equals("TIMESTAMP")
         ? "IFNULL(" + value + ", " + column.name() + ")"
         : value;
+  }
+
+  /** MariaDB's JSON is text, and it stores the current time for NULL in a TIMESTAMP. */
+  private String generateMixedValue(Column column) {
+    return column.domain() == Domain.JSON
+            || (column.type().equals("TIMESTAMP") && !column.nullable())
+        ? generateValidLiteral(column)
+        : new MixedTypeGenerator(random, table.columns()).generateOperand();
   }
 
   private String generateValidLiteral(Column column) {

@@ -26,7 +26,7 @@ public interface ShardSession {
    */
   void close();
 
-  /** Reports each page that is read at a cut from now on. */
+  /** Reports each page that a shard returns from now on. */
   default void setReadListener(ReadListener listener) {}
 
   /** Learns which copy served a read, and at which position. */

@@ -29,9 +29,12 @@ class ByteCacheTest {
         random.nextBytes(value);
         cache.put(encode(key), value);
         latestValues.put(key, value);
-      } else if (cache.find(encode(key)) instanceof ByteReader found) {
-        assertThat(found.readRaw(found.getRemaining())).isEqualTo(latestValues.get(key));
-        hitCount++;
+      } else {
+        ByteReader found = cache.find(encode(key));
+        if (found != null) {
+          assertThat(found.readRaw(found.getRemaining())).isEqualTo(latestValues.get(key));
+          hitCount++;
+        }
       }
     }
     assertThat(hitCount).isGreaterThan(30_000);

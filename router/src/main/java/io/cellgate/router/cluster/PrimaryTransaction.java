@@ -38,6 +38,7 @@ final class PrimaryTransaction implements Transaction {
   private int nextBatch;
   private boolean active = true;
   private @Nullable Batch running;
+  private @Nullable ReadListener readListener;
 
   /** Why the transaction ended, if not by its commit. */
   private @Nullable DatabaseException abortCause;
@@ -134,6 +135,11 @@ final class PrimaryTransaction implements Transaction {
             voters.stream().map(voter -> voter.shard).toList(),
             onOutcome)
         .commit(id, voters);
+  }
+
+  @Override
+  public void setReadListener(ReadListener listener) {
+    readListener = listener;
   }
 
   @Override
@@ -320,6 +326,12 @@ final class PrimaryTransaction implements Transaction {
     void succeed(List<Page> pages) {
       running = null;
       position = participants.isEmpty() ? position : snapshot;
+      if (readListener != null) {
+        for (ShardRequest request : requests) {
+          String copyId = requireNonNull(getParticipant(request.shard()).link).getNodeId();
+          readListener.onRead(request.shard(), copyId, snapshot);
+        }
+      }
       if (commits && pages.getFirst().continuation() == null) {
         participants.clear();
         close();

@@ -6,6 +6,7 @@ import io.cellgate.sql.expression.Binder;
 import io.cellgate.sql.expression.Constant;
 import io.cellgate.sql.expression.Scope;
 import io.cellgate.sql.expression.SessionValue;
+import io.cellgate.sql.type.Collation;
 import io.cellgate.sql.type.Row;
 import io.cellgate.sql.type.SqlType;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,11 @@ final class ConstantEvaluator implements Scope {
   @Override
   public Constant bindSessionValue(SessionValue value) {
     return new Constant(state.getSessionValue(value), value.getType());
+  }
+
+  @Override
+  public Collation getConnectionCollation() {
+    return state.getSettings().connectionCollation;
   }
 
   private static Constant createConstant(@Nullable Object value) {

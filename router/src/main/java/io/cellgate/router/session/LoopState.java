@@ -4,6 +4,7 @@ import io.cellgate.core.position.PositionToken;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.mysql.StateChange;
+import io.cellgate.sql.catalog.CatalogCache;
 import io.cellgate.sql.parser.Normalizer;
 import java.util.HashMap;
 import java.util.List;
@@ -13,16 +14,18 @@ import java.util.Map;
 final class LoopState {
   final EventLoop loop;
   final Cluster cluster;
+  final AccountRefresher accounts;
   final Normalizer normalizer = new Normalizer();
   final Map<Integer, Session> sessions = new HashMap<>();
   private final long clusterId;
   private long encodedPosition = -1;
   private List<StateChange> encodedToken = List.of();
 
-  LoopState(SqlLoop sqlLoop, long clusterId) {
+  LoopState(SqlLoop sqlLoop, long clusterId, CatalogCache catalogs) {
     this.loop = sqlLoop.loop();
     this.cluster = sqlLoop.cluster();
     this.clusterId = clusterId;
+    this.accounts = new AccountRefresher(loop, cluster, catalogs);
   }
 
   /** Most reads of a loop share the site cut, so its token is encoded once for all of them. */

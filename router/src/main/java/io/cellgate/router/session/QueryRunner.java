@@ -149,7 +149,8 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
         usesShards && transaction.failStatement(error, hasSentRows, isSessionClosed);
     if (hasSentRows || attemptCount >= MAX_ATTEMPTS || transaction.isLost()) {
       sendError(error);
-    } else if (isRestartable && error.hasCode(ClusterError.CONFLICT)) {
+    } else if ((isRestartable && error.hasCode(ClusterError.CONFLICT))
+        || error.hasCode(SqlError.GENERATED_ID_TAKEN)) {
       retryStatement();
     } else if (CatalogCache.isStaleCatalogError(error)) {
       // A new session can reach the catalog's position even if the catalog is unchanged.
@@ -189,9 +190,7 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
     columns = compiled.columns();
     Plan.Access access = compiled.plan().getAccess();
     ShardSession session =
-        access == Plan.Access.ROUTER
-            ? null
-            : transaction.beginStatement(access != Plan.Access.READ, catalog);
+        access == Plan.Access.ROUTER ? null : transaction.beginStatement(access, catalog);
     usesShards = session != null;
     boolean commits = usesShards && transaction.isCommittedByStatement();
     ExecutionContext context = new ExecutionContext(state, session, commits, parameters);

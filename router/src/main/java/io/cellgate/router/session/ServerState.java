@@ -35,7 +35,8 @@ final class ServerState {
 
   ServerState(SqlServerOptions options, List<SqlLoop> sqlLoops, Counters processCounters) {
     this.options = options;
-    loops = sqlLoops.stream().map(loop -> new LoopState(loop, options.clusterId())).toList();
+    loops =
+        sqlLoops.stream().map(loop -> new LoopState(loop, options.clusterId(), catalogs)).toList();
     counters = new SessionCounters(processCounters);
     defaultSettings = new SessionSettings(new SystemVariables(options));
     SessionLimits limits = options.limits();

@@ -67,7 +67,7 @@ final class Session implements CommandHandler {
     } else if (isAccepted.test(state.getCatalog())) {
       respond.accept(true);
     } else {
-      state.refreshCatalog(
+      state.loop.accounts.refreshAccounts(
           responder.continueWith(catalog -> respond.accept(isAccepted.test(catalog))));
     }
   }

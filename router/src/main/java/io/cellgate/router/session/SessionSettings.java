@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.router.session.SystemVariables.Definition;
+import io.cellgate.sql.type.Collation;
 import io.cellgate.sql.type.Values;
 import java.time.Duration;
 import java.util.HashMap;
@@ -26,6 +27,7 @@ final class SessionSettings {
   final long selectTimeoutNanos;
   final long statementTimeoutNanos;
   final long selectLimit;
+  final Collation connectionCollation;
   private final SystemVariables variables;
   private final Map<String, @Nullable Object> changedValues;
 
@@ -47,6 +49,7 @@ final class SessionSettings {
     statementTimeoutNanos =
         VariableValues.parseDurationNanos(getText(SystemVariables.MAX_STATEMENT_TIME) + "s");
     selectLimit = getLong(SystemVariables.SELECT_LIMIT);
+    connectionCollation = Collation.forName(getText(SystemVariables.COLLATION_CONNECTION));
   }
 
   SystemVariables getVariables() {

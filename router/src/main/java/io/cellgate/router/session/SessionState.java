@@ -36,6 +36,10 @@ final class SessionState implements StatementEnvironment, VariableReader {
   final MysqlConnection connection;
   final UserVariables userVariables;
   final TransactionState transaction;
+
+  /** Whether a dump file's LOCK TABLES, which locks nothing, has not been unlocked yet. */
+  boolean isLoadingTable;
+
   private SessionSettings settings;
   private String user = "";
   private @Nullable String database;
@@ -67,6 +71,7 @@ final class SessionState implements StatementEnvironment, VariableReader {
   /** Restores the defaults. The token stays, so that a pooled connection reads its own writes. */
   void reset(String newUser) {
     transaction.end();
+    isLoadingTable = false;
     user = newUser;
     settings = server.defaultSettings;
     connection.setIdleTimeout(settings.getIdleTimeout());

@@ -6,6 +6,7 @@ import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.AccessLevel;
 import io.cellgate.sql.ast.DdlStatement;
+import io.cellgate.sql.ast.Select;
 import io.cellgate.sql.ast.SessionStatement;
 import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.catalog.Catalog;
@@ -43,6 +44,9 @@ final class StatementDispatcher {
     Statement statement = template.getStatement();
 
     AccessControl.checkStatement(statement, state);
+    if (state.isLoadingTable && readsRows(statement)) {
+      throw SqlError.unsupported("SELECT, UPDATE and DELETE between LOCK TABLES and UNLOCK TABLES");
+    }
     if (hintToken != null) {
       state.raisePosition(state.decodeToken(hintToken));
     }
@@ -190,13 +194,20 @@ final class StatementDispatcher {
       throw SqlError.unsupported(
           "LOCK TABLES; use SELECT ... FOR UPDATE, or dump with --single-transaction");
     }
-
-    commitAndRun(responder::sendOk);
+    commitAndRun(() -> runAndSendOk(() -> state.isLoadingTable = true));
   }
 
-  /** Commits only where {@link #lockTables} is accepted; a dump sends it inside its snapshot. */
+  /** Such a statement could rely on the exclusion that {@link #lockTables} does not give. */
+  private static boolean readsRows(Statement statement) {
+    return statement instanceof Statement.Update
+        || statement instanceof Statement.Delete
+        || (statement instanceof Select select && select.from() != null);
+  }
+
+  /** Commits only after {@link #lockTables}; a dump sends it inside its snapshot. */
   private void unlockTables() {
-    if (state.getSettings().isRestoringDump()) {
+    if (state.isLoadingTable) {
+      state.isLoadingTable = false;
       commitAndRun(responder::sendOk);
     } else {
       responder.sendOk();

@@ -8,6 +8,7 @@ import io.cellgate.sql.parser.ParsedStatement;
 import io.cellgate.sql.plan.Plan;
 import io.cellgate.sql.plan.PlanContext;
 import io.cellgate.sql.plan.Planner;
+import io.cellgate.sql.type.Collation;
 import io.cellgate.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,15 +17,21 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A parsed statement without its parameter values, and its plans for the latest catalog: one for
- * each combination of parameter types. Thread-safe; two loops can at worst plan it twice.
+ * each combination of parameter types and connection collation. Thread-safe; two loops can at worst
+ * plan it twice.
  */
 final class StatementTemplate {
   private static final int MAX_PLANS = 8;
 
   /** A plan, with the column packets that precede its rows. */
-  record CompiledPlan(Plan plan, ResultColumns columns, long catalogGeneration, byte[] typeCodes) {
-    boolean matches(Catalog catalog, @Nullable Object[] parameters) {
-      if (catalogGeneration != catalog.getGeneration()) {
+  record CompiledPlan(
+      Plan plan,
+      ResultColumns columns,
+      long catalogGeneration,
+      Collation connectionCollation,
+      byte[] typeCodes) {
+    boolean matches(Catalog catalog, Collation collation, @Nullable Object[] parameters) {
+      if (catalogGeneration != catalog.getGeneration() || connectionCollation != collation) {
         return false;
       }
       for (int index = 0; index < typeCodes.length; index++) {
@@ -78,7 +85,9 @@ final class StatementTemplate {
   CompiledPlan getPlan(Catalog catalog, @Nullable Object[] parameters, SessionState state) {
     List<CompiledPlan> cachedPlans = plans;
     for (int index = 0; index < cachedPlans.size(); index++) {
-      if (cachedPlans.get(index).matches(catalog, parameters)) {
+      if (cachedPlans
+          .get(index)
+          .matches(catalog, state.getSettings().connectionCollation, parameters)) {
         return cachedPlans.get(index);
       }
     }
@@ -105,9 +114,11 @@ final class StatementTemplate {
         isMetadataQuery
             ? MetadataQueries.rewrite(getStatement(), catalog, database, state.getUser())
             : getStatement();
-    Plan plan = Planner.createPlan(statement, new PlanContext(catalog, database, types, state));
+    Collation collation = state.getSettings().connectionCollation;
+    Plan plan =
+        Planner.createPlan(statement, new PlanContext(catalog, database, types, collation, state));
     state.server.counters.createdPlans.increment();
     ResultColumns columns = new ResultColumns(WireColumns.describeColumns(plan.getColumns()));
-    return new CompiledPlan(plan, columns, catalog.getGeneration(), typeCodes);
+    return new CompiledPlan(plan, columns, catalog.getGeneration(), collation, typeCodes);
   }
 }

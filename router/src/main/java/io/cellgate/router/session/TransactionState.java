@@ -9,6 +9,7 @@ import io.cellgate.core.shard.Transaction;
 import io.cellgate.mysql.StatusFlags;
 import io.cellgate.sql.ast.AccessLevel;
 import io.cellgate.sql.catalog.Catalog;
+import io.cellgate.sql.plan.Plan;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,9 @@ final class TransactionState {
   private boolean isPinned;
 
   private int statementSavepoint;
+
+  /** Whether the statement that has begun is a SELECT, whose reads go to the read log. */
+  private boolean isQuery;
 
   /** The error that ended a pinned session, while the client may not know that it ended. */
   private @Nullable DatabaseException lossCause;
@@ -135,7 +139,9 @@ final class TransactionState {
   }
 
   /** Returns the session for a statement that was planned with {@code catalog}. */
-  ShardSession beginStatement(boolean writes, Catalog catalog) {
+  ShardSession beginStatement(Plan.Access access, Catalog catalog) {
+    boolean writes = access != Plan.Access.READ;
+    isQuery = access != Plan.Access.WRITE;
     joinTransaction();
     if (writes && isReadOnly()) {
       throw createReadOnlyError();
@@ -294,8 +300,11 @@ final class TransactionState {
     ReadLog readLog = state.server.readLog;
     if (readLog != null) {
       int connectionId = state.connection.getId();
-      opened.setReadListener(
-          (shard, copyId, position) -> readLog.recordRead(connectionId, position, shard, copyId));
+      opened.setReadListener((shard, copyId, position) -> {
+        if (isQuery) {
+          readLog.recordRead(connectionId, position, shard, copyId);
+        }
+      });
     }
     return opened;
   }

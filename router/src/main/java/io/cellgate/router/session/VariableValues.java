@@ -6,6 +6,7 @@ import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.router.session.SystemVariables.Converter;
 import io.cellgate.sql.SqlError;
+import io.cellgate.sql.type.Collation;
 import io.cellgate.sql.type.Numbers;
 import io.cellgate.sql.type.TextFormat;
 import java.math.BigDecimal;
@@ -90,13 +91,12 @@ final class VariableValues {
         .collect(Collectors.joining(","));
   }
 
-  /** Two literals compare case-insensitively whatever this setting is, so others are refused. */
   static String convertCollation(String name, @Nullable Object value) {
-    String text = convertText(name, value).toLowerCase(Locale.ROOT);
-    if (!text.matches("utf8(mb[34])?_(general|unicode|unicode_520|0900_ai|uca1400_ai)_ci")) {
-      throw createError(name, text, "a case-insensitive collation of utf8mb4");
+    Collation collation = Collation.forName(convertText(name, value));
+    if (collation == Collation.BINARY) {
+      throw createError(name, collation.getName(), "a collation of utf8mb4");
     }
-    return text;
+    return collation.getName();
   }
 
   static String convertSeconds(String name, @Nullable Object value) {

@@ -11,6 +11,10 @@ import com.mysql.cj.jdbc.JdbcConnection;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class AccountsTest extends SessionFixture {
@@ -34,6 +38,22 @@ class AccountsTest extends SessionFixture {
       assertThat(server.connect(driver, port, "", "ann", "pässword").isValid(10)).isTrue();
       assertThat(server.connect(driver, port, "", "guest", "").isValid(10)).isTrue();
     }
+  }
+
+  @Test
+  void concurrentFailedLoginsShareCatalogReads() {
+    int loginCount = 40;
+    try (ExecutorService executor = Executors.newFixedThreadPool(loginCount)) {
+      IntStream.range(0, loginCount)
+          .mapToObj(_ ->
+              CompletableFuture.runAsync(
+                  () -> assertFails(() -> server.connectAs("nobody", "wrong"), 1045), executor))
+          .toList()
+          .forEach(CompletableFuture::join);
+    }
+    assertThat(cluster.takeOpenedKinds())
+        .filteredOn(ObservedCluster.Kind.TRANSACTION::equals)
+        .hasSizeLessThan(loginCount);
   }
 
   @Test

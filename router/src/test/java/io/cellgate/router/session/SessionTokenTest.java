@@ -118,6 +118,10 @@ class SessionTokenTest extends SessionFixture {
         "\t%s\t%d\t\\d\tcopy\n"
             .formatted(queryRow(logged, "SELECT CONNECTION_ID()"), getPosition(logged));
     TestServer.waitUntil(() -> contentOf(file.toFile(), UTF_8).matches("(?s)#.*" + expected));
+
+    execute(logged, INCREMENT, "SET read_mode = 'primary'", TOTAL);
+    TestServer.waitUntil(() -> contentOf(file.toFile(), UTF_8).lines().count() >= 5);
+    assertThat(contentOf(file.toFile(), UTF_8)).hasLineCount(5);
   }
 
   private static long getPosition(Connection connection) throws SQLException {

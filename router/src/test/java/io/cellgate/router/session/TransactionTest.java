@@ -6,6 +6,7 @@ import static io.cellgate.router.session.ObservedCluster.Kind.TRANSACTION;
 import static io.cellgate.router.session.Sql.assertFails;
 import static io.cellgate.router.session.Sql.execute;
 import static io.cellgate.router.session.Sql.queryRow;
+import static io.cellgate.router.session.Sql.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.error.ClusterError;
@@ -14,6 +15,8 @@ import java.sql.SQLException;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TransactionTest extends SessionFixture {
   @Test
@@ -163,6 +166,33 @@ class TransactionTest extends SessionFixture {
   void lockTablesIsAcceptedOnlyFromDumpFiles() throws SQLException {
     assertFails(connection, "LOCK TABLES stock WRITE", 1235);
     execute(connection, "SET unique_checks = 0, foreign_key_checks = 0", "LOCK TABLES stock WRITE");
+    execute(connection, "INSERT INTO stock VALUES (4, 40)");
+    assertFails(connection, TOTAL, 1235);
+    assertFails(connection, INCREMENT, 1235);
+    execute(connection, "UNLOCK TABLES", INCREMENT);
     assertFails(connection, "LOCK TABLES stock READ", 1235);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO notes (text) VALUES ('generated')",
+        "REPLACE INTO notes (text) VALUES ('generated')",
+        "INSERT IGNORE INTO notes (text) VALUES ('generated')",
+        "INSERT INTO notes (text) VALUES ('generated') ON DUPLICATE KEY UPDATE text = 'updated'"
+      })
+  void generatedIdSkipsExplicitIdsOfAnotherRouter(String insert) throws SQLException {
+    execute(
+        connection,
+        "CREATE TABLE notes (id INT AUTO_INCREMENT PRIMARY KEY, text TEXT)",
+        "INSERT INTO notes (text) VALUES ('first')");
+    Connection other = server.connect(server.startRouter(SessionLimits.DEFAULT, null));
+    for (int id = 2; id <= 20; id++) {
+      execute(other, "INSERT INTO notes VALUES (" + id + ", 'explicit')");
+    }
+    execute(connection, "BEGIN", INCREMENT, insert, "COMMIT");
+    assertThat(queryRows(connection, "SELECT text, COUNT(*) FROM notes GROUP BY 1 ORDER BY 1"))
+        .containsExactly("explicit|19", "first|1", "generated|1");
+    assertThat(queryRow(connection, TOTAL)).isEqualTo("61");
   }
 }

@@ -13,6 +13,15 @@ import org.junit.jupiter.api.Test;
 
 class VariablesTest extends SessionFixture {
   @Test
+  void literalsCompareByConnectionCollation() throws SQLException {
+    String query = "SELECT 'a' = 'A', 'a' = 'a ', CAST(1 AS CHAR) = '1 ', UPPER('a') LIKE 'a'";
+    assertThat(queryRow(connection, query)).isEqualTo("1|0|0|1");
+    execute(connection, "SET NAMES utf8mb4 COLLATE utf8mb4_bin");
+    assertThat(queryRow(connection, query)).isEqualTo("0|1|1|0");
+    assertThat(queryRow(server.connect(), query)).isEqualTo("1|0|0|1");
+  }
+
+  @Test
   void stalenessAndLockWaitTimeoutReachCluster() throws SQLException {
     execute(connection, TOTAL, "SET max_staleness = '500ms'", TOTAL);
     execute(connection, "SET @@session.max_staleness = ' 1.5 S', innodb_lock_wait_timeout = 2");
@@ -37,7 +46,7 @@ class VariablesTest extends SessionFixture {
             "max_staleness = '0s'",
             "read_mode = 'nearest'",
             "NAMES latin1",
-            "NAMES utf8mb4 COLLATE utf8mb4_bin",
+            "NAMES utf8mb4 COLLATE binary",
             "time_zone = '+02:00'",
             "sql_mode = 'STRICT_TRANS_TABLES,ANSI_QUOTES'",
             "sql_mode = 'NO_BACKSLASH_ESCAPES'",

@@ -67,6 +67,14 @@ public final class AutoIncrementAllocator {
     submitRequest(cluster, loop, table, explicitValue, 0, callback);
   }
 
+  /** Gives up this router's range, so that its next values exceed every explicit value so far. */
+  public void discardRange(TableDefinition table) {
+    Sequence sequence = sequences.get(table.id());
+    if (sequence != null) {
+      sequence.discardRange();
+    }
+  }
+
   private void submitRequest(
       Cluster cluster,
       EventLoop loop,
@@ -156,6 +164,10 @@ public final class AutoIncrementAllocator {
       } else {
         completeRequest(request, previous);
       }
+    }
+
+    synchronized void discardRange() {
+      used = reserved;
     }
 
     /** Returns the value before those taken. */

@@ -158,6 +158,12 @@ final class StatementEditor {
         case DdlStatement.SetOptions set -> builder.setOptions(set.options());
       }
     }
+    // The other clauses commit before the backfill, so a duplicate could not undo them.
+    if (addedKeys.size() < alter.alterations().size()
+        && addedKeys.stream().anyMatch(add -> add.key().kind() == DdlStatement.KeyKind.UNIQUE)) {
+      throw SqlError.unsupported(
+          "adding a unique key together with other changes; add it in its own ALTER TABLE");
+    }
     addedKeys.forEach(add -> builder.addKey(add.key(), add.ifNotExists()));
     editor.putTable(builder);
     TableDefinition altered =

@@ -1,6 +1,7 @@
 package io.cellgate.sql.execution;
 
 import io.cellgate.core.runtime.Callback;
+import io.cellgate.sql.SqlError;
 import io.cellgate.sql.catalog.RowIdColumn;
 import io.cellgate.sql.plan.EncodedProgram;
 import io.cellgate.sql.plan.Operation;
@@ -35,10 +36,25 @@ final class InsertExecution extends WriteExecution {
 
   InsertExecution(
       Operation.Insert insert, ExecutionContext context, Callback<StatementResult> callback) {
-    super(context, callback);
+    super(context, discardTakenRange(insert, context, callback));
     this.insert = insert;
     table = insert.program().table().definition();
     idColumn = insert.program().table().findAutoIncrementColumn();
+  }
+
+  private static Callback<StatementResult> discardTakenRange(
+      Operation.Insert insert, ExecutionContext context, Callback<StatementResult> callback) {
+    return Callback.of(
+        callback::onSuccess,
+        error -> {
+          if (error.hasCode(SqlError.GENERATED_ID_TAKEN)) {
+            context
+                .environment()
+                .getAllocator()
+                .discardRange(insert.program().table().definition());
+          }
+          callback.onFailure(error);
+        });
   }
 
   @Override

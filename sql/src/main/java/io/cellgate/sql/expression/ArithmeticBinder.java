@@ -18,8 +18,10 @@ final class ArithmeticBinder {
 
   Call bindArithmetic(
       Operator operator, BoundExpression leftOperand, BoundExpression rightOperand) {
-    BoundExpression left = coercions.toNumber(leftOperand);
-    BoundExpression right = coercions.toNumber(rightOperand);
+    BoundExpression left = toOperand(operator, leftOperand);
+    BoundExpression right = toOperand(operator, rightOperand);
+    checkTemporalOperand(operator, leftOperand.type(), rightOperand);
+    checkTemporalOperand(operator, rightOperand.type(), leftOperand);
     boolean isDivision =
         operator == Operator.DIVIDE
             || operator == Operator.INTEGER_DIVIDE
@@ -48,8 +50,12 @@ final class ArithmeticBinder {
 
   Call bindNegation(BoundExpression operand) {
     BoundExpression number = coercions.toNumber(operand);
-    if (number.equals(Constant.of(Numbers.MIN_SIGNED.negate()))) {
+    Constant minimumMagnitude = Constant.of(Numbers.MIN_SIGNED.negate());
+    if (number.equals(minimumMagnitude)) {
       return Call.of(Operator.NEGATE, SqlType.BIGINT, number);
+    }
+    if (number.equals(Call.of(Operator.NEGATE, SqlType.BIGINT, minimumMagnitude))) {
+      return Call.of(Operator.NEGATE, SqlType.ofDecimal(0), number);
     }
     SqlType type = widenType(number.type());
     if (type.equals(SqlType.UNSIGNED_BIGINT)) {
@@ -85,6 +91,29 @@ final class ArithmeticBinder {
     }
     Object value = argument.evaluate(Row.EMPTY, new Object[0]);
     return value == null ? 0 : Numbers.toSaturatedLong(value);
+  }
+
+  /** DIV reads text as a DECIMAL, and the other operators as a DOUBLE. */
+  private BoundExpression toOperand(Operator operator, BoundExpression operand) {
+    return operator == Operator.INTEGER_DIVIDE
+            && operand.type().getFamily().isStringOrBytes()
+            && !Coercions.isHexadecimal(operand)
+        ? coercions.convert(operand, SqlType.ofDecimal(0))
+        : coercions.toNumber(operand);
+  }
+
+  /** The range of these results depends on whether a server takes the date as unsigned. */
+  private static void checkTemporalOperand(
+      Operator operator, SqlType type, BoundExpression operand) {
+    SqlType other = operand.type();
+    if (type.getFamily().isTemporal()
+        && (operator == Operator.INTEGER_DIVIDE
+            || other.unsigned()
+            || Coercions.isHexadecimal(operand)
+            || other.kind() == TypeKind.DECIMAL)) {
+      throw SqlError.unsupported(
+          operator + " of " + type.kind() + " and " + other.kind() + "; add a CAST");
+    }
   }
 
   private static boolean isLiteral(BoundExpression expression) {

@@ -47,7 +47,7 @@ public final class Binder {
     BoundExpression bound = resolved != null ? resolved : bindSyntax(node);
     return bound.type().equals(SqlType.HEXADECIMAL)
         ? coercions.convert(bound, SqlType.BYTES)
-        : bound;
+        : CollationResolution.applyConnectionCollation(bound, scope.getConnectionCollation());
   }
 
   /** Binds an expression whose value goes to {@link Values#isTrue}. */
@@ -65,7 +65,11 @@ public final class Binder {
       return coercions.toNumber(value);
     }
     if (type.getFamily().isTemporal() && columnFamily.isNumber()) {
+      Coercions.checkConvertible(type, columnType);
       return coercions.toNumber(value);
+    }
+    if (type.kind() == TypeKind.FLOAT && columnFamily.isStringOrBytes()) {
+      throw SqlError.unsupported("assigning a FLOAT to a string column; add CAST(... AS CHAR)");
     }
     // Only the expression's type knows how many fractional digits its text has.
     boolean hasScale = type.kind() == TypeKind.DECIMAL || type.getFamily().isTemporal();

@@ -27,10 +27,6 @@ final class Coercions {
    * type}.
    */
   BoundExpression convert(BoundExpression operand, SqlType type) {
-    return convert(operand, type, strict);
-  }
-
-  static BoundExpression convert(BoundExpression operand, SqlType type, boolean failsIfMalformed) {
     SqlType source = operand.type();
     if (source.kind() == TypeKind.NULL) {
       return new Constant(null, type);
@@ -53,7 +49,7 @@ final class Coercions {
     }
     checkConvertible(source, type);
     BoundExpression input = type.getFamily().isNumber() ? unwrapHexadecimal(operand) : operand;
-    boolean canFail = failsIfMalformed && !type.getFamily().isStringOrBytes();
+    boolean canFail = strict && !type.getFamily().isStringOrBytes();
     return Call.of(canFail ? Operator.STRICT_CONVERT : Operator.CONVERT, type, input);
   }
 
@@ -62,6 +58,7 @@ final class Coercions {
     TypeFamily to = target.getFamily();
     if ((source.kind() == TypeKind.JSON && !to.isStringOrBytes())
         || (from == TypeFamily.TIME && to == TypeFamily.DATETIME)
+        || (from.isTemporal() && source.scale() > 0 && to == TypeFamily.INTEGER)
         || (from.isNumber() && to.isTemporal())) {
       throw SqlError.unsupported("converting " + source.kind() + " to " + target.kind());
     }
@@ -135,6 +132,9 @@ final class Coercions {
           ? SqlType.ofDecimal(0)
           : SqlType.BIGINT;
     }
+    if (operands.stream().allMatch(Coercions::fitsFloat)) {
+      return SqlType.FLOAT;
+    }
     if (allMatch(types, TypeFamily::isNumber)) {
       return allMatch(types, TypeFamily::isExactNumber) ? SqlType.ofDecimal(scale) : SqlType.DOUBLE;
     }
@@ -157,6 +157,14 @@ final class Coercions {
 
   static BoundExpression unwrapHexadecimal(BoundExpression operand) {
     return isHexadecimal(operand) ? operand.getOperands().getFirst() : operand;
+  }
+
+  private static boolean fitsFloat(BoundExpression operand) {
+    return switch (operand.type().kind()) {
+      case NULL, FLOAT -> true;
+      case TINYINT, SMALLINT, MEDIUMINT -> operand instanceof ColumnSlot;
+      default -> false;
+    };
   }
 
   private static boolean isUnsignedBigint(SqlType type) {

@@ -2,6 +2,7 @@ package io.cellgate.sql.expression;
 
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.type.Collation;
+import io.cellgate.sql.type.SqlType;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BinaryOperator;
@@ -12,7 +13,7 @@ final class CollationResolution {
   private enum Derivation {
     EXPLICIT,
     COLUMN,
-    /** Weaker than in MySQL, because CAST AS CHAR does not follow collation_connection here. */
+    /** Weaker than in MySQL, so that a cast can be compared with a column of any collation. */
     CHARACTER_CAST,
     LITERAL,
     NOT_A_STRING
@@ -33,6 +34,21 @@ final class CollationResolution {
       }
     }
     return result;
+  }
+
+  /** Gives {@code collation} to a string whose collation comes from no column or COLLATE. */
+  static BoundExpression applyConnectionCollation(BoundExpression expression, Collation collation) {
+    if (collation == Collation.DEFAULT
+        || expression.type().collation() != Collation.DEFAULT
+        || getDerivation(expression).compareTo(Derivation.COLUMN) <= 0) {
+      return expression;
+    }
+    SqlType type = SqlType.ofString(collation);
+    return switch (expression) {
+      case Constant constant -> new Constant(constant.value(), type);
+      case ParameterSlot parameter -> new ParameterSlot(parameter.slot(), type);
+      case ColumnSlot _, Call _ -> Call.of(Operator.CONVERT, type, expression);
+    };
   }
 
   private static Collation resolveTie(Collation left, Collation right, Derivation derivation) {

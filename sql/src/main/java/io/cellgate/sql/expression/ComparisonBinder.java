@@ -77,6 +77,9 @@ final class ComparisonBinder {
             : candidates.stream()
                 .map(candidate -> bindRowComparison(Operator.EQUAL, operand, candidate))
                 .toList();
+    if (!isScalar) {
+      checkRowCandidates(operand, candidates);
+    }
     BoundExpression converted = equalities.getFirst().operands().getFirst();
     if (!isScalar
         || !equalities.stream()
@@ -90,13 +93,23 @@ final class ComparisonBinder {
         Operator.IN, SqlType.BOOLEAN, Stream.concat(Stream.of(converted), values).toList());
   }
 
+  /** MySQL chooses one comparison type for each element of the row, not one for each pair. */
+  private static void checkRowCandidates(
+      List<BoundExpression> operand, List<List<BoundExpression>> candidates) {
+    for (int index = 0; index < operand.size(); index++) {
+      int element = index;
+      if (isString(operand.get(index))
+          && hasMixedTypes(candidates.stream().map(candidate -> candidate.get(element)))) {
+        throw SqlError.unsupported("a string in a row IN whose candidates have different types");
+      }
+    }
+  }
+
   /** Binds BETWEEN, whose operands are the value and its two bounds. */
   Call bindBetween(List<BoundExpression> operands) {
     List<BoundExpression> unified = unifyCollations(operands);
     BoundExpression value = countRepetition(unified.getFirst());
-    if (isString(value)
-        && isString(unified.get(1)) != isString(unified.get(2))
-        && unified.stream().noneMatch(operand -> operand.type().kind() == TypeKind.NULL)) {
+    if (isString(value) && hasMixedTypes(unified.stream().skip(1))) {
       throw SqlError.unsupported("a string BETWEEN bounds of different types");
     }
     return Call.of(
@@ -128,6 +141,22 @@ final class ComparisonBinder {
 
   private static boolean isString(BoundExpression operand) {
     return operand.type().getFamily().isStringOrBytes() && operand.type().kind() != TypeKind.JSON;
+  }
+
+  /**
+   * Returns whether {@code operands} include more than one of strings, numbers, dates and times.
+   */
+  private static boolean hasMixedTypes(Stream<BoundExpression> operands) {
+    return operands
+            .map(operand -> operand.type().getFamily())
+            .filter(family -> family != TypeFamily.NULL)
+            .map(family ->
+                family.isNumber()
+                    ? TypeFamily.DECIMAL
+                    : family.isStringOrBytes() ? TypeFamily.STRING : family)
+            .distinct()
+            .count()
+        > 1;
   }
 
   /** Accounts for one more use of {@code expression} in the tree, and returns it. */
@@ -171,10 +200,13 @@ final class ComparisonBinder {
       return operand;
     }
     if (otherFamily.isTemporal()) {
-      // A mistyped constant is an error in any statement, as in MySQL 8.
       SqlType precise =
           otherFamily == TypeFamily.TIME ? Coercions.PRECISE_TIME : Coercions.PRECISE_DATETIME;
-      return Coercions.convert(operand, precise, coercions.isStrict() || operand.isConstant());
+      Coercions.checkConvertible(type, precise);
+      return Call.of(
+          coercions.isStrict() ? Operator.STRICT_CONVERT : Operator.COMPARISON_CONVERT,
+          precise,
+          operand);
     }
     if (!isExactComparison(operand, other) && !isExactComparison(other, operand)) {
       return family == TypeFamily.FLOATING_POINT

@@ -14,12 +14,16 @@ import io.cellgate.sql.type.TextFormat;
 import io.cellgate.sql.type.TypeFamily;
 import io.cellgate.sql.type.TypeKind;
 import java.math.BigDecimal;
+import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Converts a value to the type of a call. */
 final class Conversions {
+  private static final MathContext FLOAT_TEXT_PRECISION =
+      new MathContext(6, RoundingMode.HALF_EVEN);
+
   private Conversions() {}
 
   /** Malformed text becomes its numeric prefix, or NULL for a date or time. */
@@ -29,6 +33,8 @@ final class Conversions {
     Object value = values[0];
     if (source.kind() == TypeKind.ENUM && target.getFamily().isNumber()) {
       value = source.enumValues().indexOf(value) + 1L;
+    } else if (source.kind() == TypeKind.FLOAT && target.getFamily().isStringOrBytes()) {
+      value = new BigDecimal(Numbers.toDouble(value), FLOAT_TEXT_PRECISION).doubleValue();
     }
     return switch (target.getFamily()) {
       case NULL -> null;
@@ -37,12 +43,31 @@ final class Conversions {
       case FLOATING_POINT -> Numbers.toDouble(value);
       case STRING -> convertToString(source, target, value);
       case BYTES -> TextFormat.format(source, value);
-      case DATETIME, TIME -> Temporals.convert(target, value);
+      case DATETIME, TIME -> convertToTemporal(target, value);
     };
   }
 
+  /** Returns NULL for invalid text only where MySQL does, and refuses the rest. */
+  static @Nullable Object convertToTemporal(SqlType target, Object value) {
+    Object result = Temporals.convert(target, value);
+    if (result == null && Temporals.isPartlyValid(target, TextFormat.toText(value))) {
+      throw createInvalidTemporalError(target, value);
+    }
+    return result;
+  }
+
+  /** MySQL compares invalid text as a zero date, which cellgate cannot represent. */
+  static Object convertForComparison(Call call, Object[] values) {
+    Object result = Temporals.convert(call.type(), values[0]);
+    if (result == null) {
+      throw createInvalidTemporalError(call.type(), values[0]);
+    }
+    return result;
+  }
+
   static Object convertStrictly(Call call, Object[] values) {
-    Object result = convert(call, values);
+    Object result =
+        isTemporal(call) ? Temporals.convert(call.type(), values[0]) : convert(call, values);
     if (result == null || isMalformedNumber(call, values[0])) {
       throw createTruncationError(call, values[0]);
     }
@@ -55,6 +80,10 @@ final class Conversions {
     Object value = values[0];
     return switch (target.kind()) {
       case BIGINT -> {
+        if (target.unsigned() && isNegativeNonInteger(call.getOperandType(0), value)) {
+          throw SqlError.unsupported(
+              "CAST of a negative " + call.getOperandType(0).kind() + " to UNSIGNED");
+        }
         long bits =
             toBits(
                 truncateText(value),
@@ -78,6 +107,9 @@ final class Conversions {
 
   static Object castStrictly(Call call, Object[] values) {
     SqlType target = call.type();
+    if (isTemporal(call)) {
+      return convertStrictly(call, values);
+    }
     Object result = cast(call, values);
     if (target.kind() == TypeKind.DECIMAL
         && !Numbers.isInRange(target, roundToScale(call, values))) {
@@ -117,8 +149,8 @@ final class Conversions {
     Object text =
         value instanceof String ? value : Literals.decodeString(TextFormat.format(source, value));
     if (!(text instanceof String string)) {
-      throw SqlError.INVALID_CHARACTER_STRING.toException(
-          "Invalid utf8mb4 character string: " + Assignment.quote(value));
+      throw SqlError.unsupported(
+          "converting bytes that are not UTF-8 to text: " + Assignment.quote(value));
     }
     return target.kind() == TypeKind.JSON ? JsonText.normalize(string) : string;
   }
@@ -133,6 +165,22 @@ final class Conversions {
     String text = TextFormat.toText(value);
     return !Numbers.isNumber(text)
         || (target == TypeFamily.INTEGER && !text.equals(truncateText(text)));
+  }
+
+  private static boolean isTemporal(Call call) {
+    return call.type().getFamily().isTemporal();
+  }
+
+  /** Whether such a value wraps around or becomes 0 depends on the server's version. */
+  private static boolean isNegativeNonInteger(SqlType type, Object value) {
+    TypeFamily family = type.getFamily();
+    return family != TypeFamily.INTEGER
+        && !family.isStringOrBytes()
+        && Numbers.toDecimal(value).signum() < 0;
+  }
+
+  private static DatabaseException createInvalidTemporalError(SqlType type, Object value) {
+    return SqlError.unsupported("the invalid " + type.kind() + " value " + Assignment.quote(value));
   }
 
   private static DatabaseException createTruncationError(Call call, Object value) {

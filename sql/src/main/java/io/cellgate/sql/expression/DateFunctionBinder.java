@@ -121,6 +121,11 @@ final class DateFunctionBinder {
   private Call bindAddition(
       BoundExpression unitName, BoundExpression amount, BoundExpression date, long sign) {
     IntervalUnit unit = IntervalUnit.forName(getUnitName(unitName));
+    for (SqlType operandType : List.of(date.type(), amount.type())) {
+      if (operandType.getFamily() == TypeFamily.BYTES || operandType.kind() == TypeKind.JSON) {
+        throw SqlError.unsupported("date arithmetic on " + operandType.kind());
+      }
+    }
     BoundExpression number =
         unit == IntervalUnit.SECOND ? coercions.toNumber(amount) : coercions.toLong(amount);
     BoundExpression signedAmount =

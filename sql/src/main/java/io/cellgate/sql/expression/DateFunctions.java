@@ -21,8 +21,6 @@ import org.jspecify.annotations.Nullable;
 /** Date and time functions. All times are UTC. */
 final class DateFunctions {
   private static final Pattern FORMAT_SPECIFIER = Pattern.compile("%(.)");
-  private static final Pattern DATE_WITHOUT_TIME =
-      Pattern.compile("\\s*(\\d+\\D\\d+\\D\\d+|\\d{1,8})\\s*");
 
   /** The end of MySQL's range for Unix times, 3001-01-18 23:59:59. */
   private static final long MAX_UNIX_SECONDS = 32_536_771_199L;
@@ -32,13 +30,14 @@ final class DateFunctions {
   /** If the date is a string, so is the result, which has a time only if it needs one. */
   static @Nullable Object addInterval(Call call, Object[] values) {
     IntervalUnit unit = IntervalUnit.valueOf((String) values[0]);
-    LocalDateTime start = Temporals.toDateTime(values[2]);
+    LocalDateTime start =
+        (LocalDateTime) Conversions.convertToTemporal(Coercions.PRECISE_DATETIME, values[2]);
     LocalDateTime result = start == null ? null : unit.addTo(start, values[1]);
     if (result == null || !Temporals.isInRange(result)) {
       return null;
     }
     if (values[2] instanceof String text) {
-      boolean isDate = unit.isDateUnit() && DATE_WITHOUT_TIME.matcher(text).matches();
+      boolean isDate = unit.isDateUnit() && Temporals.isDateWithoutTime(text);
       return unit == IntervalUnit.MICROSECOND
           ? Temporals.format(result, SqlType.MAX_SECONDS_SCALE)
           : TextFormat.toText(isDate ? result.toLocalDate() : result);

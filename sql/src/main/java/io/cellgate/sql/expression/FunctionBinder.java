@@ -121,6 +121,7 @@ final class FunctionBinder {
     for (BoundExpression argument : arguments.values()) {
       TypeFamily family = argument.type().getFamily();
       if (argument.type().kind() == TypeKind.JSON
+          || (call.type().kind() == TypeKind.FLOAT && family == TypeFamily.INTEGER)
           || (call.type().getFamily().isStringOrBytes()
               && family != TypeFamily.NULL
               && !family.isStringOrBytes())) {

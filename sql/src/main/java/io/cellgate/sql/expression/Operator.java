@@ -46,6 +46,8 @@ public enum Operator {
   COLLATE(propagateNull(Conversions::convert)),
   /** CONVERT that fails on a malformed value, as statements that write do. */
   STRICT_CONVERT(propagateNull(Conversions::convertStrictly)),
+  /** CONVERT to a date or time that refuses a malformed value. */
+  COMPARISON_CONVERT(propagateNull(Conversions::convertForComparison)),
   STRICT_CAST(propagateNull(Conversions::castStrictly)),
   ROUND_TO_SCALE(propagateNull(Conversions::roundToScale)),
   REQUIRE_NONZERO(propagateNull(Arithmetic::requireNonzero)),

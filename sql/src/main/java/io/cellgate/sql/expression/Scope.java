@@ -1,6 +1,7 @@
 package io.cellgate.sql.expression;
 
 import io.cellgate.sql.ast.Expression;
+import io.cellgate.sql.type.Collation;
 import org.jspecify.annotations.Nullable;
 
 /** What names mean in one clause of a statement. */
@@ -13,4 +14,9 @@ public interface Scope {
 
   /** Returns a slot of {@link SessionValue#getType} that the router fills once per statement. */
   BoundExpression bindSessionValue(SessionValue value);
+
+  /** Returns the collation of literals and of other strings that come from no column. */
+  default Collation getConnectionCollation() {
+    return Collation.DEFAULT;
+  }
 }

@@ -1,5 +1,7 @@
 package io.cellgate.sql.expression;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.type.Collation;
 import io.cellgate.sql.type.Values;
@@ -48,15 +50,27 @@ final class StringSearch {
     return Values.fromBoolean(true);
   }
 
-  /** LOCATE(substring, text[, position]). */
+  /** LOCATE(substring, text[, position]). As in MySQL, a match has as many bytes as substring. */
   static Object locate(Call call, Object[] values) {
-    checkCost((String) values[0], (String) values[1]);
-    int[] substring = ((String) values[0]).codePoints().toArray();
-    int[] text = ((String) values[1]).codePoints().toArray();
+    String substring = (String) values[0];
+    String text = (String) values[1];
+    checkCost(substring, text);
     Collation collation = call.getOperandType(0).collation();
-    long position = values.length > 2 ? (Long) values[2] : 1;
-    for (; position >= 1 && position <= text.length - substring.length + 1; position++) {
-      if (isMatchAt(text, (int) position - 1, substring, collation)) {
+    long firstPosition = values.length > 2 ? (Long) values[2] : 1;
+    if (substring.isEmpty() && values.length > 2) {
+      throw SqlError.unsupported("LOCATE of an empty string from a position");
+    }
+    if (firstPosition < 1) {
+      return 0L;
+    }
+    byte[] bytes = text.getBytes(UTF_8);
+    int matchLength = substring.getBytes(UTF_8).length;
+    long position = 0;
+    for (int offset = 0; offset + matchLength <= bytes.length; offset++) {
+      if (isCharacterStart(bytes, offset)
+          && ++position >= firstPosition
+          && isCharacterStart(bytes, offset + matchLength)
+          && areEqual(new String(bytes, offset, matchLength, UTF_8), substring, collation)) {
         return position;
       }
     }
@@ -66,25 +80,26 @@ final class StringSearch {
   /** FIND_IN_SET(element, commaSeparatedList). */
   static Object findInSet(Call call, Object[] values) {
     String list = (String) values[1];
-    int[] element = ((String) values[0]).codePoints().toArray();
+    checkCost((String) values[0], list);
     Collation collation = call.getOperandType(0).collation();
     String[] candidates = list.isEmpty() ? new String[0] : list.split(",", -1);
     for (int index = 0; index < candidates.length; index++) {
-      int[] candidate = candidates[index].codePoints().toArray();
-      if (candidate.length == element.length && isMatchAt(candidate, 0, element, collation)) {
+      if (areEqual(candidates[index], (String) values[0], collation)) {
         return index + 1L;
       }
     }
     return 0L;
   }
 
-  private static boolean isMatchAt(int[] text, int offset, int[] substring, Collation collation) {
-    for (int index = 0; index < substring.length; index++) {
-      if (!collation.areCharactersEqual(text[offset + index], substring[index])) {
-        return false;
-      }
-    }
-    return true;
+  private static boolean isCharacterStart(byte[] utf8, int offset) {
+    return offset == utf8.length || (utf8[offset] & 0xC0) != 0x80;
+  }
+
+  /** The suffix makes trailing spaces significant under every collation. */
+  private static boolean areEqual(String left, String right, Collation collation) {
+    return collation.isCaseSensitive()
+        ? left.equals(right)
+        : collation.compare(left + '.', right + '.') == 0;
   }
 
   static Object replace(Call call, Object[] values) {

@@ -1,6 +1,7 @@
 package io.cellgate.sql.plan;
 
 import io.cellgate.sql.catalog.Catalog;
+import io.cellgate.sql.type.Collation;
 import io.cellgate.sql.type.SqlType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -10,4 +11,5 @@ public record PlanContext(
     Catalog catalog,
     @Nullable String database,
     List<SqlType> parameterTypes,
+    Collation connectionCollation,
     VariableReader variables) {}

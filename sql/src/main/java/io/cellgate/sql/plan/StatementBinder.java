@@ -13,6 +13,7 @@ import io.cellgate.sql.expression.Scope;
 import io.cellgate.sql.expression.SessionValue;
 import io.cellgate.sql.program.GuardedTable;
 import io.cellgate.sql.schema.TableDefinition;
+import io.cellgate.sql.type.Collation;
 import io.cellgate.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,6 +70,11 @@ final class StatementBinder {
             }
             int slot = context.parameterTypes().size() + sessionValues.indexOf(value);
             return new ParameterSlot(slot, value.getType());
+          }
+
+          @Override
+          public Collation getConnectionCollation() {
+            return context.connectionCollation();
           }
         },
         strict);

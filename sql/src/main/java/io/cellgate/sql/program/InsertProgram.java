@@ -4,6 +4,7 @@ import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.ShardProgram;
 import io.cellgate.core.shard.ShardView;
+import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.Statement.Insert.Mode;
 import io.cellgate.sql.catalog.RowIdColumn;
 import io.cellgate.sql.schema.StoredRow;
@@ -53,6 +54,7 @@ public record InsertProgram(GuardedTable table, Mode mode, @Nullable RowUpdate u
         duplicate != null;
         duplicate = writer.findDuplicate(row)) {
       StoredRow existingRow = readRow(duplicate.rowBytes());
+      checkGeneratedId(newRow.generatedId, existingRow);
       if (update != null) {
         return writer.updateRow(existingRow, update, row, parameters)
             ? new WriteResult(2, 2, 0, readId(existingRow))
@@ -72,6 +74,15 @@ public record InsertProgram(GuardedTable table, Mode mode, @Nullable RowUpdate u
     writer.insertRow(row, newRow.rowBytes);
     long explicitId = newRow.generatedId == 0 ? readId(row) : 0;
     return new WriteResult(rowCount, rowCount, newRow.generatedId, explicitId);
+  }
+
+  /** Another router can store an explicit value that lies in this router's reserved range. */
+  private void checkGeneratedId(long generatedId, Row existingRow) {
+    if (generatedId != 0 && generatedId == readId(existingRow)) {
+      throw SqlError.GENERATED_ID_TAKEN.toException(
+          "The generated AUTO_INCREMENT value %d was already inserted explicitly; retry the statement"
+              .formatted(generatedId));
+    }
   }
 
   private StoredRow readRow(byte[] rowBytes) {

@@ -21,6 +21,12 @@ public final class Assignment {
     if (value == null) {
       return null;
     }
+    if (value instanceof Double
+        && type.getFamily().isStringOrBytes()
+        && type.kind() != TypeKind.ENUM
+        && TextFormat.toText(value).length() > type.length()) {
+      throw SqlError.unsupported("shortening a DOUBLE to fit column '" + columnName + "'");
+    }
     return switch (type.kind()) {
       case NULL -> null;
       case BIT -> convertToBit(value, columnName);
@@ -77,7 +83,6 @@ public final class Assignment {
     if (!isDecimal && value instanceof Long integer && Numbers.isInRange(type, integer)) {
       return value;
     }
-    checkNumericText(isDecimal ? "decimal" : "integer", value, columnName);
     BigDecimal number =
         isDecimal
             ? Numbers.toDecimal(value).setScale(type.scale(), RoundingMode.HALF_UP)
@@ -86,6 +91,7 @@ public final class Assignment {
     if (!Numbers.isInRange(type, number) || (type.unsigned() && isNegativeDecimal)) {
       throw createOutOfRangeError(columnName);
     }
+    checkNumericText(isDecimal ? "decimal" : "integer", value, columnName);
     return isDecimal ? number : Numbers.toIntegerValue(number);
   }
 
@@ -161,6 +167,11 @@ public final class Assignment {
 
   private static Object convertToTemporal(SqlType type, Object value, String columnName) {
     Object temporal = Temporals.convert(type, value);
+    if (temporal == null && value instanceof Number) {
+      // MySQL pads a short number with zeros, and reads a long one as a date.
+      throw SqlError.unsupported(
+          "the number %s as a %s for column '%s'".formatted(quote(value), type.kind(), columnName));
+    }
     if (temporal == null || (type.kind() == TypeKind.TIMESTAMP && !isInTimestampRange(temporal))) {
       String typeName = type.kind() == TypeKind.TIMESTAMP ? "datetime" : TypeNames.getName(type);
       throw createIncorrectValueError(SqlError.TRUNCATED_VALUE, typeName, value, columnName);

@@ -37,7 +37,7 @@ public record SqlType(
   public static final SqlType DOUBLE = of(TypeKind.DOUBLE, 0, 0);
   public static final SqlType STRING = ofString(Collation.DEFAULT);
   public static final SqlType BYTES = of(TypeKind.VARBINARY, 65535, 0);
-  public static final SqlType JSON = ofString(TypeKind.JSON, Integer.MAX_VALUE, Collation.BIN_0900);
+  public static final SqlType JSON = ofString(TypeKind.JSON, Integer.MAX_VALUE, Collation.BIN);
   public static final SqlType DATE = of(TypeKind.DATE, 0, 0);
 
   /** The type of a {@link HexadecimalValue}. No column has it. */

@@ -12,6 +12,7 @@ import java.time.ZoneOffset;
 import java.time.temporal.Temporal;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Parses, rounds and formats dates and times. Dates with a zero year, month or day are invalid. */
@@ -30,6 +31,8 @@ public final class Temporals {
   private static final Pattern COMPACT_DATETIME =
       Pattern.compile(
           "(\\d{2}|\\d{4})(\\d\\d)(\\d\\d)(?:T?(\\d\\d)(\\d\\d)(\\d\\d)(?:\\.(\\d*))?(Z)?)?");
+  private static final Pattern DATE_WITHOUT_TIME =
+      Pattern.compile("\\s*(\\d+\\D\\d+\\D\\d+|\\d{1,8})\\s*");
   private static final Pattern DELIMITED_TIME =
       Pattern.compile("(-)?(?:(\\d{1,2}) )?(\\d{1,9}):([0-5]?\\d)(?::([0-5]?\\d)(?:\\.(\\d*))?)?");
   private static final Pattern COMPACT_TIME =
@@ -59,8 +62,26 @@ public final class Temporals {
     if (time != null) {
       return time;
     }
-    LocalDateTime dateTime = toDateTime(value);
+    LocalDateTime dateTime =
+        value instanceof Temporal || !isDateWithoutTime(toText(value)) ? toDateTime(value) : null;
     return dateTime == null ? null : Duration.between(LocalTime.MIN, dateTime.toLocalTime());
+  }
+
+  public static boolean isDateWithoutTime(String text) {
+    return DATE_WITHOUT_TIME.matcher(text).matches();
+  }
+
+  /**
+   * Returns whether MySQL can read {@code text}, which is not a valid value of {@code type}, as a
+   * prefix, a zero date or a clamped time. It reads other invalid text as NULL.
+   */
+  public static boolean isPartlyValid(SqlType type, String text) {
+    Matcher date = DELIMITED_DATETIME.matcher(text.strip());
+    boolean isNonexistentDate =
+        type.kind() != TypeKind.TIME
+            && date.matches()
+            && IntStream.rangeClosed(1, 3).allMatch(group -> parseGroup(date, group) > 0);
+    return !isNonexistentDate && text.chars().anyMatch(Character::isDigit);
   }
 
   /** Returns the microseconds of a time, or those since 1970 of a date. */

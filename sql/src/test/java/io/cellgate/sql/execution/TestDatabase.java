@@ -32,6 +32,7 @@ import io.cellgate.sql.schema.StoredRow;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.testing.MemoryCluster;
 import io.cellgate.sql.testing.TestLoop;
+import io.cellgate.sql.type.Collation;
 import io.cellgate.sql.type.Literals;
 import io.cellgate.sql.type.SqlType;
 import java.time.Duration;
@@ -99,7 +100,8 @@ final class TestDatabase implements StatementEnvironment {
     }
     Plan plan =
         Planner.createPlan(
-            statement, new PlanContext(catalogCache.getCatalog(), "app", types, _ -> 7L));
+            statement,
+            new PlanContext(catalogCache.getCatalog(), "app", types, Collation.DEFAULT, _ -> 7L));
     ExecutionContext context =
         session != null
             ? new ExecutionContext(this, session, false, parameters)
