@@ -36,4 +36,6 @@ esac
 
 if [ -f "$cache_file" ]; then
   options+=(-XX:AOTCache="$cache_file" -Xlog:aot=off -Xlog:cds=off)
+  # Replaying the short training run would keep every method that it saw from the optimizing compiler.
+  options+=(-XX:+UnlockDiagnosticVMOptions -XX:-AOTReplayTraining)
 fi
