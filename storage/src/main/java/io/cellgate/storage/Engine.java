@@ -42,6 +42,7 @@ public interface Engine extends KeyValueReader, AutoCloseable {
   /** Starts building a replacement for the whole state. */
   Import startImport();
 
+  /** Also closes every open cursor, snapshot and import. No other thread may be using one. */
   @Override
   void close();
 

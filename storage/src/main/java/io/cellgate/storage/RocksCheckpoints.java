@@ -38,12 +38,15 @@ final class RocksCheckpoints implements AutoCloseable {
 
   private final Path root;
   private final Executor disposalExecutor;
+  private final OpenHandles handles;
   private final Supplier<Path> activePath;
   private final Cache cache = new LRUCache(CACHE_BYTES, 0);
   private final Set<RocksCheckpoint> openCheckpoints = ConcurrentHashMap.newKeySet();
 
   /** {@code activePath} returns the directory of the engine's active generation. */
-  RocksCheckpoints(Path root, Executor disposalExecutor, Supplier<Path> activePath) {
+  RocksCheckpoints(
+      Path root, Executor disposalExecutor, OpenHandles handles, Supplier<Path> activePath) {
+    this.handles = handles;
     this.root = root;
     this.disposalExecutor = disposalExecutor;
     this.activePath = activePath;
@@ -114,7 +117,8 @@ final class RocksCheckpoints implements AutoCloseable {
               RocksOptions.create(cache, CACHE_BYTES)
                   .setDisableAutoCompactions(true)
                   .setMaxOpenFiles(MAX_OPEN_FILES),
-              disposalExecutor);
+              disposalExecutor,
+              handles);
       openCheckpoints.add(this);
     }
 

@@ -85,7 +85,7 @@ final class RocksCursor implements Cursor {
       readOptions.close();
       lowerBound.close();
       upperBound.close();
-      database.release();
+      database.releaseHandle(this);
     }
   }
 }

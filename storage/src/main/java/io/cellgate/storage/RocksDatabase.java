@@ -31,6 +31,7 @@ final class RocksDatabase {
   private final Options options;
   private final RocksDB database;
   private final Executor disposalExecutor;
+  private final OpenHandles handles;
   private final WriteOptions blockingWrite = new WriteOptions().setDisableWAL(true);
   private final WriteOptions nonBlockingWrite =
       new WriteOptions().setDisableWAL(true).setNoSlowdown(true);
@@ -38,7 +39,8 @@ final class RocksDatabase {
   private volatile boolean obsolete;
 
   /** Opens the database with one reference, and takes ownership of {@code options}. */
-  RocksDatabase(Path path, Options options, Executor disposalExecutor) {
+  RocksDatabase(Path path, Options options, Executor disposalExecutor, OpenHandles handles) {
+    this.handles = handles;
     this.path = path;
     this.options = options;
     this.disposalExecutor = disposalExecutor;
@@ -63,7 +65,9 @@ final class RocksDatabase {
   /** Returns a cursor that owns {@code readOptions} and holds a reference. */
   Cursor scan(ReadOptions readOptions, KeyRange range, boolean descending) {
     retain();
-    return new RocksCursor(this, readOptions, range, descending);
+    Cursor cursor = new RocksCursor(this, readOptions, range, descending);
+    handles.addHandle(cursor, cursor::close);
+    return cursor;
   }
 
   Cursor scanWithoutCaching(KeyRange range, boolean descending) {
@@ -152,43 +156,52 @@ final class RocksDatabase {
     retain();
     org.rocksdb.Snapshot snapshot = database.getSnapshot();
     ReadOptions readOptions = new ReadOptions().setSnapshot(snapshot);
-    return new Engine.Snapshot() {
-      private boolean closed;
+    Engine.Snapshot handle =
+        new Engine.Snapshot() {
+          private boolean closed;
 
-      @Override
-      public synchronized byte @Nullable [] get(byte[] key) {
-        requireOpen();
-        try {
-          return database.get(readOptions, key);
-        } catch (RocksDBException e) {
-          throw translate(e);
-        }
-      }
+          @Override
+          public synchronized byte @Nullable [] get(byte[] key) {
+            requireOpen();
+            try {
+              return database.get(readOptions, key);
+            } catch (RocksDBException e) {
+              throw translate(e);
+            }
+          }
 
-      @Override
-      public synchronized Cursor scan(KeyRange range, boolean descending) {
-        requireOpen();
-        // Snapshots serve bulk scans, which must not evict the blocks of point reads.
-        return RocksDatabase.this.scan(
-            new ReadOptions().setSnapshot(snapshot).setFillCache(false), range, descending);
-      }
+          @Override
+          public synchronized Cursor scan(KeyRange range, boolean descending) {
+            requireOpen();
+            // Snapshots serve bulk scans, which must not evict the blocks of point reads.
+            return RocksDatabase.this.scan(
+                new ReadOptions().setSnapshot(snapshot).setFillCache(false), range, descending);
+          }
 
-      @Override
-      public synchronized void close() {
-        if (!closed) {
-          closed = true;
-          readOptions.close();
-          database.releaseSnapshot(snapshot);
-          release();
-        }
-      }
+          @Override
+          public synchronized void close() {
+            if (!closed) {
+              closed = true;
+              readOptions.close();
+              database.releaseSnapshot(snapshot);
+              releaseHandle(this);
+            }
+          }
 
-      private void requireOpen() {
-        if (closed) {
-          throw new IllegalStateException("The snapshot of " + path + " is closed");
-        }
-      }
-    };
+          private void requireOpen() {
+            if (closed) {
+              throw new IllegalStateException("The snapshot of " + path + " is closed");
+            }
+          }
+        };
+    handles.addHandle(handle, handle::close);
+    return handle;
+  }
+
+  /** Releases the reference of a cursor or snapshot. */
+  void releaseHandle(Object handle) {
+    handles.removeHandle(handle);
+    release();
   }
 
   void retain() {

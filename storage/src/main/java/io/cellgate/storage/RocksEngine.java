@@ -30,6 +30,7 @@ public final class RocksEngine implements Engine {
   private final EngineDirectory directory;
   private final long cacheBytes;
   private final Cache cache;
+  private final OpenHandles handles = new OpenHandles();
   private final RocksCheckpoints checkpoints;
 
   /** Closes and deletes generations off the event loop. It has a thread only while it is busy. */
@@ -54,7 +55,7 @@ public final class RocksEngine implements Engine {
     this.cache = new LRUCache(cacheBytes, CACHE_SHARD_BITS, false, CACHE_INDEX_RATIO);
     this.checkpoints =
         new RocksCheckpoints(
-            root.resolve("checkpoints"), disposalExecutor, () -> getActive().getPath());
+            root.resolve("checkpoints"), disposalExecutor, handles, () -> getActive().getPath());
   }
 
   /**
@@ -106,7 +107,8 @@ public final class RocksEngine implements Engine {
     return new RocksDatabase(
         directory.getGenerationPath(generation),
         RocksOptions.create(cache, cacheBytes).setCreateIfMissing(true),
-        disposalExecutor);
+        disposalExecutor,
+        handles);
   }
 
   private RocksDatabase getActive() {
@@ -175,11 +177,14 @@ public final class RocksEngine implements Engine {
 
   @Override
   public Import startImport() {
-    return new GenerationImport(++lastGeneration);
+    Import started = new GenerationImport(++lastGeneration);
+    handles.addHandle(started, started::abort);
+    return started;
   }
 
   @Override
   public void close() {
+    handles.closeAll();
     synchronized (this) {
       if (active != null) {
         active.release();
@@ -243,11 +248,13 @@ public final class RocksEngine implements Engine {
         active = database;
       }
       database = null;
+      handles.removeHandle(this);
     }
 
     @Override
     public void abort() {
       aborted = true;
+      handles.removeHandle(this);
       disposalExecutor.execute(this::discard);
     }
 

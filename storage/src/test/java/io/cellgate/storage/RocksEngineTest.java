@@ -3,6 +3,8 @@ package io.cellgate.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cellgate.core.shard.Cursor;
+import io.cellgate.core.shard.KeyRange;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -50,6 +52,22 @@ final class RocksEngineTest extends EngineContract {
     reopen();
     assertThat(readAll(engine)).containsExactly("62=32");
     assertThat(root.resolve("generation-0")).doesNotExist();
+  }
+
+  @Test
+  void closeReleasesTheFilesDespiteOpenSnapshotCursorAndImport() {
+    put("a", "1");
+    Engine.Snapshot snapshot = engine.createSnapshot();
+    Cursor cursor = snapshot.scan(KeyRange.ofKey(encode("a")), false);
+    assertThat(cursor.advance()).isTrue();
+    var _ = persistImport("b", "2");
+    engine.close();
+    RocksEngine.destroy(root);
+    engine = openEngine();
+    persistImport("c", "3").activate();
+
+    assertThat(readAll(engine)).containsExactly("63=33");
+    assertThatThrownBy(() -> snapshot.get(encode("a"))).isInstanceOf(IllegalStateException.class);
   }
 
   @Test

@@ -65,8 +65,18 @@ class DamagedFileIT {
     return rows;
   }
 
-  private static void assertRebuilt(TestCluster cluster, List<String> rows) {
+  private static void assertRebuilt(TestCluster cluster, List<String> rows) throws SQLException {
     cluster.startStopped();
+    cluster.waitUntilServing();
+    try (Connection connection = cluster.connect("c")) {
+      // A long snapshot holds the damaged engine open.
+      Statements.execute(connection, "START TRANSACTION WITH CONSISTENT SNAPSHOT");
+      assertDamageFound(cluster, rows);
+    }
+    Waiting.waitUntil("the rebuilt copy serves the rows", () -> readFromCopy(cluster, rows));
+  }
+
+  private static void assertDamageFound(TestCluster cluster, List<String> rows) {
     List<List<String>> answers = new ArrayList<>();
     Waiting.waitUntil(
         "the copy finds the damage",
@@ -75,7 +85,6 @@ class DamagedFileIT {
           return getCopy(cluster).process().counters().get("node_rebuilds_total") == 1;
         });
     assertThat(answers).allMatch(rows::equals);
-    Waiting.waitUntil("the rebuilt copy serves the rows", () -> readFromCopy(cluster, rows));
   }
 
   /** Site c has no other copy, so its router prefers this one. */
