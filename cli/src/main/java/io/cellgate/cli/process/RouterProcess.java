@@ -12,6 +12,7 @@ import io.cellgate.router.session.SqlLoop;
 import io.cellgate.router.session.SqlServer;
 import io.cellgate.router.session.SqlServerOptions;
 import io.cellgate.transport.netty.EventLoops;
+import io.cellgate.transport.netty.IoBackend;
 import io.cellgate.transport.netty.NettyEventLoop;
 import io.cellgate.transport.netty.NettyNetwork;
 import io.netty.channel.ReflectiveChannelFactory;
@@ -52,6 +53,7 @@ public final class RouterProcess {
         new EventLoops(
             "sql",
             threadCount > 0 ? threadCount : Runtime.getRuntime().availableProcessors(),
+            IoBackend.createForManySockets(),
             ProcessContext::haltProcess);
     long cacheBytes =
         Math.min(
@@ -103,7 +105,7 @@ public final class RouterProcess {
     try {
       server.listen(
           loops.getGroup(),
-          new ReflectiveChannelFactory<>(EventLoops.getServerChannelType()),
+          new ReflectiveChannelFactory<>(loops.getBackend().serverChannelType()),
           address);
     } catch (Exception e) {
       // Netty rethrows the IOException of a failed bind without declaring it.

@@ -71,7 +71,7 @@ final class ClientConnection extends NettyConnection {
     var _ =
         new Bootstrap()
             .group(network.getLoop().getExecutor())
-            .channel(EventLoops.getChannelType())
+            .channel(network.getLoop().getBackend().channelType())
             .option(ChannelOption.WRITE_BUFFER_WATER_MARK, NettyNetwork.WATER_MARK)
             .handler(
                 new ChannelInitializer<>() {
