@@ -1,12 +1,15 @@
 package io.cellgate.cli.promises;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cellgate.cli.admin.ClusterStatus;
+import io.cellgate.cli.harness.Queries;
 import io.cellgate.cli.harness.TestCluster;
 import io.cellgate.workload.client.Statements;
 import java.sql.Connection;
 import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -65,6 +68,23 @@ class ReplicaReadIT extends AbstractFaultIT {
       Thread.sleep(STALENESS_BOUND);
       assertThat(CounterTable.readGroup(reader, 0)).isEqualTo(1);
       assertThat(CounterTable.readGroupInTransaction(reader, 0)).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void readAfterADuplicateKeyErrorSeesTheExistingRow() throws Exception {
+    String database = cluster.createDatabase();
+    lagReplicas("b", Duration.ofMillis(100));
+    try (Connection winner = cluster.connect("a", database);
+        Connection loser = cluster.connect("b", database)) {
+      Queries.execute(winner, "CREATE TABLE tags (id INT PRIMARY KEY)");
+      for (int id = 0; id < 10; id++) {
+        String insert = "INSERT INTO tags VALUES (" + id + ")";
+        Queries.execute(winner, insert);
+        assertThatThrownBy(() -> Queries.execute(loser, insert))
+            .hasMessageContaining("Duplicate entry");
+        assertThat(Queries.queryRows(loser, "SELECT id FROM tags WHERE id = " + id)).hasSize(1);
+      }
     }
   }
 

@@ -310,6 +310,9 @@ final class PrimaryTransaction implements Transaction {
       DatabaseException error = ReplyCollector.findError(results);
       long requiredSnapshot = ReplyCollector.findRequiredPosition(results);
       if (error != null) {
+        // An error such as a duplicate key tells the client about rows, so later reads must see
+        // them.
+        position = active ? snapshot : position;
         fail(error);
       } else if (requiredSnapshot == 0) {
         succeed(ReplyCollector.getPages(results, requests.size()));
