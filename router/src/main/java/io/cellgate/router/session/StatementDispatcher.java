@@ -12,6 +12,7 @@ import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.DdlExecutor;
 import io.cellgate.sql.type.Numbers;
+import io.cellgate.sql.type.ValueBudget;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -50,11 +51,13 @@ final class StatementDispatcher {
     if (hintToken != null) {
       state.raisePosition(state.decodeToken(hintToken));
     }
-    switch (statement) {
-      case SessionStatement session -> executeSessionStatement(session, parameters);
-      case DdlStatement ddl -> commitAndRun(() -> executeDdl(ddl, template.getDatabase()));
-      default -> queries.run(template, parameters);
-    }
+    ValueBudget.runLimited(() -> {
+      switch (statement) {
+        case SessionStatement session -> executeSessionStatement(session, parameters);
+        case DdlStatement ddl -> commitAndRun(() -> executeDdl(ddl, template.getDatabase()));
+        default -> queries.run(template, parameters);
+      }
+    });
   }
 
   /** Implements KILL QUERY. */

@@ -8,6 +8,7 @@ import io.cellgate.sql.program.EncodedRow;
 import io.cellgate.sql.program.GroupTable;
 import io.cellgate.sql.program.Projection;
 import io.cellgate.sql.type.Row;
+import io.cellgate.sql.type.ValueBudget;
 import io.cellgate.sql.type.Values;
 import org.jspecify.annotations.Nullable;
 
@@ -45,14 +46,23 @@ final class GroupMerge implements RowSource {
     while (completeFirstGroup()) {
       Row group = groups.removeFirstGroup();
       countMemory();
-      BoundExpression having = query.having();
-      if (having == null || Values.isTrue(having.evaluate(group, parameters))) {
-        Projection projection = query.projection();
-        byte[] sortKey = projection.encodeSortKey(group, parameters, scratch);
-        return projection.encodeRow(sortKey, group, parameters, scratch);
+      EncodedRow row = ValueBudget.<@Nullable EncodedRow>callLimited(() -> projectGroup(group));
+      if (row != null) {
+        return row;
       }
     }
     return null;
+  }
+
+  /** Returns null if {@code group} does not satisfy HAVING. */
+  private @Nullable EncodedRow projectGroup(Row group) {
+    BoundExpression having = query.having();
+    if (having != null && !Values.isTrue(having.evaluate(group, parameters))) {
+      return null;
+    }
+    Projection projection = query.projection();
+    byte[] sortKey = projection.encodeSortKey(group, parameters, scratch);
+    return projection.encodeRow(sortKey, group, parameters, scratch);
   }
 
   @Override

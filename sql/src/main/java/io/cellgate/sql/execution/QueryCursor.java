@@ -10,6 +10,7 @@ import io.cellgate.sql.program.EncodedRow;
 import io.cellgate.sql.program.PageLimits;
 import io.cellgate.sql.program.Projection;
 import io.cellgate.sql.program.ScanArguments;
+import io.cellgate.sql.type.ValueBudget;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -139,7 +140,11 @@ final class QueryCursor {
     } else {
       EventLoop loop = execution.context.environment().getLoop();
       new InlineShard(inlineRows)
-          .execute(query.program(), requests.getFirst(), loop, execution.awaitResult(handler));
+          .execute(
+              ValueBudget.limitProgram(query.program()),
+              requests.getFirst(),
+              loop,
+              execution.awaitResult(handler));
     }
   }
 }

@@ -7,6 +7,7 @@ import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
+import io.cellgate.sql.type.ValueBudget;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -128,7 +129,7 @@ abstract class StepwiseExecution implements Execution {
         handler.run();
       } else if (cancellation != null) {
         failure = cancellation;
-      } else if (!runStep() && cancellation == null) {
+      } else if (!ValueBudget.callLimited(this::runStep) && cancellation == null) {
         return;
       }
     }

@@ -2,6 +2,7 @@ package io.cellgate.sql.expression;
 
 import io.cellgate.sql.type.Row;
 import io.cellgate.sql.type.SqlType;
+import io.cellgate.sql.type.ValueBudget;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +19,9 @@ public record Call(Operator operator, SqlType type, List<BoundExpression> operan
 
   @Override
   public @Nullable Object evaluate(Row row, @Nullable Object[] parameters) {
-    return operator.evaluate(this, row, parameters);
+    Object value = operator.evaluate(this, row, parameters);
+    ValueBudget.chargeValue(value);
+    return value;
   }
 
   @Override

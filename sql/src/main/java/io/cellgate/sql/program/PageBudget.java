@@ -1,10 +1,14 @@
 package io.cellgate.sql.program;
 
+import io.cellgate.sql.type.ValueBudget;
+import java.util.function.BooleanSupplier;
+
 /** The work that one program call has left. */
 final class PageBudget {
   /** A large value costs one more key for each time that it has this many bytes. */
   private static final int BYTES_PER_KEY = 2048;
 
+  private final BooleanSupplier hasProducedTooMuch = ValueBudget.getPageEndTest();
   private long remainingKeys;
   private long remainingBytes;
 
@@ -26,6 +30,6 @@ final class PageBudget {
   }
 
   boolean isExhausted() {
-    return remainingKeys <= 0 || remainingBytes <= 0;
+    return remainingKeys <= 0 || remainingBytes <= 0 || hasProducedTooMuch.getAsBoolean();
   }
 }

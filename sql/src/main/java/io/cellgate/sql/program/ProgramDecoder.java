@@ -4,6 +4,7 @@ import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.ShardProgram;
 import io.cellgate.sql.catalog.CatalogPrograms;
+import io.cellgate.sql.type.ValueBudget;
 
 /** Decodes the programs that routers send to nodes. The first byte of a program is its kind. */
 public final class ProgramDecoder implements ShardProgram.Decoder {
@@ -26,11 +27,11 @@ public final class ProgramDecoder implements ShardProgram.Decoder {
     ByteReader reader = new ByteReader(program);
     return switch (reader.readEnum(Kind.values())) {
       case CATALOG -> CatalogPrograms.decode(program);
-      case POINT_READ -> PointReadProgram.readFrom(reader);
-      case SELECT -> SelectProgram.readFrom(reader);
-      case INSERT -> InsertProgram.readFrom(reader);
+      case POINT_READ -> ValueBudget.limitProgram(PointReadProgram.readFrom(reader));
+      case SELECT -> ValueBudget.limitProgram(SelectProgram.readFrom(reader));
+      case INSERT -> ValueBudget.limitProgram(InsertProgram.readFrom(reader));
       case EXPORT -> ExportProgram.readFrom(reader);
-      case MODIFY -> ModifyProgram.readFrom(reader);
+      case MODIFY -> ValueBudget.limitProgram(ModifyProgram.readFrom(reader));
     };
   }
 }

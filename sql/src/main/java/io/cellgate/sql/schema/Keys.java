@@ -7,6 +7,7 @@ import io.cellgate.sql.type.Row;
 import io.cellgate.sql.type.SqlType;
 import io.cellgate.sql.type.Temporals;
 import io.cellgate.sql.type.TypeKind;
+import io.cellgate.sql.type.ValueBudget;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
@@ -64,6 +65,7 @@ public final class Keys {
       writer.writeByte(NULL_MARKER);
       return;
     }
+    ValueBudget.chargeValue(value);
     switch (type.getFamily()) {
       case NULL -> writer.writeByte(NULL_MARKER);
       case INTEGER, DECIMAL -> {

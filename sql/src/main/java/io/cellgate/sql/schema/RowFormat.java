@@ -1,6 +1,7 @@
 package io.cellgate.sql.schema;
 
 import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.sql.SqlError;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 public final class RowFormat {
   static final int VERSION = 1;
 
+  /** Room for the largest MEDIUMBLOB. A node holds several copies of a row while it writes it. */
+  private static final int MAX_ROW_BYTES = 20 << 20;
+
   private RowFormat() {}
 
   /** Encodes {@code values}, which already have the types of their columns. */
@@ -17,6 +21,11 @@ public final class RowFormat {
     ByteWriter writer = new ByteWriter().writeByte(VERSION);
     for (int column = 0; column < table.columns().size(); column++) {
       TextRows.writeValue(writer, table.getColumnType(column), values[column]);
+    }
+    if (writer.getSize() > MAX_ROW_BYTES) {
+      throw SqlError.ROW_TOO_LARGE.toException(
+          "Row size too large: %d bytes; the maximum is %d"
+              .formatted(writer.getSize(), MAX_ROW_BYTES));
     }
     return writer.toByteArray();
   }

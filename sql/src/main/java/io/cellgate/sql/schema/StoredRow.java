@@ -4,6 +4,7 @@ import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.sql.type.Row;
+import io.cellgate.sql.type.ValueBudget;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +55,9 @@ public final class StoredRow implements Row {
   /** Appends a column to a {@link TextRows} row without decoding it. */
   public void copyValue(int column, ByteWriter writer) {
     if (locateColumn(column)) {
-      writer.writeRaw(bytes, offsets[column], offsets[column + 1] - offsets[column]);
+      int length = offsets[column + 1] - offsets[column];
+      ValueBudget.chargeBytes(length);
+      writer.writeRaw(bytes, offsets[column], length);
     } else {
       TextRows.writeValue(writer, columns.get(column).type(), columns.get(column).absentValue());
     }

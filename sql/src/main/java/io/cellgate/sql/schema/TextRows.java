@@ -4,6 +4,7 @@ import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.sql.type.SqlType;
 import io.cellgate.sql.type.TextFormat;
+import io.cellgate.sql.type.ValueBudget;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,7 @@ public final class TextRows {
       return;
     }
     byte[] text = TextFormat.format(type, value);
+    ValueBudget.chargeBytes(text.length);
     long length = text.length;
     if (length < NULL_MARKER) {
       writer.writeByte(text.length);
@@ -44,6 +46,7 @@ public final class TextRows {
 
   public static @Nullable Object readValue(ByteReader reader, SqlType type) {
     int length = readLength(reader);
+    ValueBudget.chargeBytes(length);
     return length == NULL_LENGTH
         ? null
         : TextFormat.parse(type, reader.getBuffer(), reader.skip(length), length);

@@ -60,6 +60,7 @@ public final class Values {
   }
 
   public static void write(ByteWriter writer, @Nullable Object value) {
+    ValueBudget.chargeValue(value);
     switch (value) {
       case null -> writer.writeEnum(TypeKind.NULL);
       case Long integer -> writer.writeEnum(TypeKind.BIGINT).writeVarLong(integer);

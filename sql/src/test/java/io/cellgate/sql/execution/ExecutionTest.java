@@ -283,6 +283,40 @@ class ExecutionTest {
     return statement.result;
   }
 
+  @Test
+  void statementsThatMultiplyLargeValuesAreRefused() {
+    database.run("CREATE TABLE files (id INT PRIMARY KEY, content LONGBLOB)");
+    database.run("INSERT INTO files VALUES (1, REPEAT('a', 8000000))");
+    String columns = "content, ".repeat(1000) + "id";
+    for (String sql :
+        List.of(
+            "SELECT " + columns + " FROM files WHERE id = 1",
+            "SELECT " + columns + " FROM files",
+            "SELECT " + columns + " FROM files GROUP BY id",
+            "SELECT CONCAT(" + columns + ") FROM files",
+            "SELECT " + "STRCMP(content, ".repeat(40) + "''" + ")".repeat(40) + " FROM files",
+            "INSERT INTO files VALUES " + "(2, REPEAT('a', 8000000)), ".repeat(1000) + "(2, '')")) {
+      assertFails(sql, SqlError.QUERY_MEMORY_EXCEEDED);
+    }
+  }
+
+  @Test
+  void largestRowCanBeUpdatedButNotExtended() {
+    database.run("CREATE TABLE files (id INT PRIMARY KEY, body LONGBLOB, preview LONGBLOB)");
+    database.run("INSERT INTO files VALUES (1, REPEAT('a', 16000000), REPEAT('a', 4000000))");
+    database.run("UPDATE files SET body = CONCAT(body, 'b'), preview = CONCAT(preview, 'b')");
+    assertFails("UPDATE files SET preview = body", SqlError.ROW_TOO_LARGE);
+  }
+
+  @Test
+  void largeComputedValuesShortenPages() {
+    assertThat(
+            database.run(
+                "SELECT COUNT(*) FROM stock WHERE LENGTH(REPEAT(note, 40000)) > 0 AND id < 60"))
+        .containsExactly("60");
+    assertThat(getBatchSizes()).hasSizeGreaterThan(4);
+  }
+
   private void assertFails(String sql, ErrorCode expected) {
     assertThatThrownBy(() -> database.run(sql), sql)
         .matches(error -> error instanceof DatabaseException e && e.hasCode(expected));
