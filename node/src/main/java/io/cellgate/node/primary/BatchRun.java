@@ -74,6 +74,10 @@ final class BatchRun {
 
   private void run() {
     stopWaiting();
+    if (!call.connection().isWritable()) {
+      poll(ClusterError.OVERLOADED, "has more replies for this router than the network carries");
+      return;
+    }
     try {
       boolean repeat = true;
       while (repeat) {

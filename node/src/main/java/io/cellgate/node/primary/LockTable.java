@@ -19,6 +19,7 @@ final class LockTable {
   static final class Owner {
     final TransactionId id;
     final List<byte[]> keys = new ArrayList<>();
+    long keyBytes;
 
     /** The connection to the owner's router, or null once the owner can wait for nothing more. */
     @Nullable Connection connection;
@@ -26,6 +27,11 @@ final class LockTable {
     Owner(TransactionId id, @Nullable Connection connection) {
       this.id = id;
       this.connection = connection;
+    }
+
+    private void addKey(byte[] key) {
+      keys.add(key);
+      keyBytes += key.length;
     }
   }
 
@@ -44,7 +50,7 @@ final class LockTable {
   boolean tryAcquire(byte[] key, Owner owner) {
     Lock existing = locks.putIfAbsent(new ByteKey(key), new Lock(owner));
     if (existing == null) {
-      owner.keys.add(key);
+      owner.addKey(key);
     }
     return existing == null || existing.holder.equals(owner);
   }
@@ -70,6 +76,7 @@ final class LockTable {
       locks.computeIfPresent(new ByteKey(key), (_, lock) -> passToNextWaiter(key, lock));
     }
     owner.keys.clear();
+    owner.keyBytes = 0;
   }
 
   int getCount() {
@@ -82,7 +89,7 @@ final class LockTable {
       return null;
     }
     lock.holder = next.getKey();
-    lock.holder.keys.add(key);
+    lock.holder.addKey(key);
     next.getValue().run();
     return lock;
   }

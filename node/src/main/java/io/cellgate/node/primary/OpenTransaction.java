@@ -17,8 +17,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A transaction's state on one primary, from its first request until it commits or prepares. */
 final class OpenTransaction {
-  /** Beyond this many, the read set becomes one range over all keys. */
+  /** Beyond this many, or this many bytes of keys, the read set becomes one range over all keys. */
   private static final int MAX_READ_RANGES = 16_384;
+
+  private static final int MAX_READ_KEY_BYTES = 4 << 20;
 
   private static final KeyRange ALL_KEYS = new KeyRange(new byte[0], new byte[] {(byte) 0xFF});
 
@@ -42,6 +44,7 @@ final class OpenTransaction {
   private final List<Batched<Undo>> undoLog = new ArrayList<>();
   private final List<Batched<KeyRange>> discardedRanges = new ArrayList<>();
   private long writeBytes;
+  private long readKeyBytes;
 
   /** The position at which {@link #reads} are known to be valid. */
   long snapshot;
@@ -65,12 +68,14 @@ final class OpenTransaction {
   }
 
   void addRead(int batch, KeyRange range) {
-    if (reads.size() >= MAX_READ_RANGES) {
+    reads.add(new Batched<>(batch, range));
+    readKeyBytes += range.start().length + range.end().length;
+    if (reads.size() > MAX_READ_RANGES || readKeyBytes > MAX_READ_KEY_BYTES) {
       int firstBatch = reads.getFirst().batch();
       reads.clear();
       reads.add(new Batched<>(firstBatch, ALL_KEYS));
+      readKeyBytes = 0;
     }
-    reads.add(new Batched<>(batch, range));
   }
 
   void addWrite(int batch, Write write) {
@@ -103,6 +108,7 @@ final class OpenTransaction {
 
   long getMemoryBytes() {
     return writeBytes
+        + owner.keyBytes
         + (long) Math.max(0, owner.keys.size() - writes.size()) * Write.OVERHEAD_BYTES;
   }
 

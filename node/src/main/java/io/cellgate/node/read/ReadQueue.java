@@ -23,11 +23,17 @@ final class ReadQueue {
 
   private static final long OVERLOADED_MAX_DELAY_NANOS = MILLISECONDS.toNanos(20);
 
-  private record Task(Call call, Runnable work, long enqueueNanoTime) {}
+  private static final long UNWRITABLE_RETRY_NANOS = MILLISECONDS.toNanos(1);
+
+  private record Task(Call call, boolean laterPage, Runnable work, long enqueueNanoTime) {}
 
   private final NodeContext context;
   private final Deque<Task> firstPages = new ArrayDeque<>();
   private final Deque<Task> laterPages = new ArrayDeque<>();
+
+  /** Reads whose connection is full. Running them would queue results without a limit. */
+  private final Deque<Task> unwritable = new ArrayDeque<>();
+
   private final LongAdder overloadRefusals;
   private boolean scheduled;
   private long busySinceNanoTime;
@@ -38,7 +44,7 @@ final class ReadQueue {
   }
 
   void submit(Call call, boolean laterPage, Runnable work) {
-    if (firstPages.size() + laterPages.size() >= MAX_QUEUED_READS) {
+    if (firstPages.size() + laterPages.size() + unwritable.size() >= MAX_QUEUED_READS) {
       refuse(call);
       return;
     }
@@ -46,7 +52,7 @@ final class ReadQueue {
     if (firstPages.isEmpty()) {
       busySinceNanoTime = now;
     }
-    (laterPage ? laterPages : firstPages).addLast(new Task(call, work, now));
+    (laterPage ? laterPages : firstPages).addLast(new Task(call, laterPage, work, now));
     schedule();
   }
 
@@ -67,6 +73,31 @@ final class ReadQueue {
     }
   }
 
+  private void runOrDefer(Task task) {
+    if (task.call().connection().isWritable()) {
+      task.work().run();
+      return;
+    }
+    if (unwritable.isEmpty()) {
+      context.loop().schedule(UNWRITABLE_RETRY_NANOS, this::resubmitWritable);
+    }
+    unwritable.addLast(task);
+  }
+
+  private void resubmitWritable() {
+    for (int remaining = unwritable.size(); remaining > 0; remaining--) {
+      Task task = unwritable.removeFirst();
+      if (task.call().connection().isWritable()) {
+        submit(task.call(), task.laterPage(), task.work());
+      } else {
+        unwritable.addLast(task);
+      }
+    }
+    if (!unwritable.isEmpty()) {
+      context.loop().schedule(UNWRITABLE_RETRY_NANOS, this::resubmitWritable);
+    }
+  }
+
   private void runSlice() {
     long start = context.loop().nanoTime();
     long now = start;
@@ -78,13 +109,13 @@ final class ReadQueue {
           && now - task.enqueueNanoTime() > OVERLOADED_MAX_DELAY_NANOS) {
         refuse(task.call());
       } else {
-        task.work().run();
+        runOrDefer(task);
       }
       now = context.loop().nanoTime();
     }
     // One page per slice, whatever the load, so that a scan that has begun is never starved.
     if (!laterPages.isEmpty()) {
-      laterPages.removeFirst().work().run();
+      runOrDefer(laterPages.removeFirst());
     }
     scheduled = false;
     if (!firstPages.isEmpty() || !laterPages.isEmpty()) {

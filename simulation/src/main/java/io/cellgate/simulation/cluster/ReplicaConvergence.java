@@ -12,6 +12,7 @@ import io.cellgate.transport.protocol.Request;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +56,8 @@ public final class ReplicaConvergence {
     pendingCount++;
     router.call(
         copy,
-        new Request.Read(pin, ListProgram.createFullScan(copy.getShard(), Integer.MAX_VALUE)),
+        List.of(
+            new Request.Read(pin, ListProgram.createFullScan(copy.getShard(), Integer.MAX_VALUE))),
         reply -> handleReply(copy, reply));
   }
 

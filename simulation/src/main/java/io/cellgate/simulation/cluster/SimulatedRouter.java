@@ -14,6 +14,7 @@ import io.cellgate.transport.Network;
 import io.cellgate.transport.protocol.NodeLink;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -41,20 +42,23 @@ public final class SimulatedRouter extends Member {
     }
   }
 
-  /** Sends {@code request} straight to {@code node}, past all of the router's own choices. */
-  public void call(SimulatedNode node, Request request, Consumer<Reply> callback) {
+  /**
+   * Sends {@code requests} on one new link to {@code node}, past all of the router's own choices.
+   */
+  public void call(SimulatedNode node, List<Request> requests, Consumer<Reply> callback) {
     Program current = requireNonNull(program);
     SimulatedProcess process = current.gateway().process();
     NodeLink link =
         new NodeLink(
             node.getMachine().getId(), process, current.network(), current.clock(), _ -> {});
-    process.execute(() ->
-        link.call(
-            request,
-            reply -> {
-              link.close();
-              callback.accept(reply);
-            }));
+    Consumer<Reply> onReply =
+        reply -> {
+          if (link.getPendingCount() == 0) {
+            link.close();
+          }
+          callback.accept(reply);
+        };
+    process.execute(() -> requests.forEach(request -> link.call(request, onReply)));
   }
 
   @Override

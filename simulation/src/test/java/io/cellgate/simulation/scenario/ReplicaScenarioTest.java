@@ -23,6 +23,7 @@ import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.TransactionId;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,6 +31,33 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Ways in which other databases answered from, or waited for, a copy that was not fit for it. */
 final class ReplicaScenarioTest extends Scenario {
+  @Test
+  void copyDefersReadsWhileItsConnectionToTheRouterIsFull() {
+    int readCount = 60_000;
+    SimulatedNode copy = getCopy(0, 2);
+    long position = run("a", planWrite(X)).getPosition();
+    runForMillis(200);
+    addFault(
+        cluster
+            .getNetwork()
+            .delay(
+                (sender, receiver) ->
+                    sender.equals(copy.getMachine())
+                        && receiver.equals(getRouter("a").getMachine()),
+                MILLISECONDS.toNanos(500)));
+    Request read =
+        new Request.Read(
+            new Request.Pin(position, Request.Pin.UNCHECKED, 0), ListProgram.createFullScan(0, 10));
+    List<Reply> replies = new ArrayList<>();
+    getRouter("a").call(copy, Collections.nCopies(readCount, read), replies::add);
+    runForMillis(400);
+    assertThat(cluster.getCounters().getValues().get("node_reads_served_total"))
+        .isBetween(1000L, readCount * 3L / 4);
+
+    runForMillis(3000);
+    assertThat(replies).hasSize(readCount).allMatch(Reply.Rows.class::isInstance);
+  }
+
   /** CockroachDB advisory 64325. */
   @Test
   void copyWhoseStateWasReplacedDoesNotAnswerAnOlderCut() {

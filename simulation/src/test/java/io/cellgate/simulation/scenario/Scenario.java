@@ -191,7 +191,7 @@ abstract class Scenario {
 
   Reply callDirectly(SimulatedNode copy, Request request) {
     List<Reply> replies = new ArrayList<>();
-    getRouter(copy.getMachine().getSite()).call(copy, request, replies::add);
+    getRouter(copy.getMachine().getSite()).call(copy, List.of(request), replies::add);
     simulation.waitUntilSolved(() -> replies.isEmpty() ? copy + " does not answer" : null);
     return replies.getFirst();
   }
