@@ -294,7 +294,7 @@ class ExecutionTest {
             "SELECT " + columns + " FROM files",
             "SELECT " + columns + " FROM files GROUP BY id",
             "SELECT CONCAT(" + columns + ") FROM files",
-            "SELECT " + "STRCMP(content, ".repeat(40) + "''" + ")".repeat(40) + " FROM files",
+            "SELECT " + "CONCAT(content, ".repeat(40) + "''" + ")".repeat(40) + " FROM files",
             "INSERT INTO files VALUES " + "(2, REPEAT('a', 8000000)), ".repeat(1000) + "(2, '')")) {
       assertFails(sql, SqlError.QUERY_MEMORY_EXCEEDED);
     }
