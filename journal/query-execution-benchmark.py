@@ -113,7 +113,9 @@ def create_queries(order_count: int, generator: random.Random) -> dict[str, list
         "prefix, 10 rows": repeat(1000, "SELECT * FROM orders WHERE buyer_id = {buyer}"),
         "index range, 1000 rows": repeat(100, "SELECT * FROM orders WHERE seller_id = {seller}"),
         "covering range": repeat(200, "SELECT buyer_id, created FROM orders WHERE seller_id = {seller}"),
-        "scatter, LIMIT 20": repeat(500, "SELECT * FROM orders WHERE seller_id = {seller} ORDER BY created DESC LIMIT 20"),
+        "scatter, LIMIT 20": repeat(
+            500, "SELECT * FROM orders WHERE seller_id = {seller} ORDER BY created DESC LIMIT 20"
+        ),
         "join, one buyer": repeat(1000, f"SELECT b.name, o.total {join} WHERE b.id = {{buyer}}"),
         "join, all rows": repeat(scans, f"SELECT b.country, SUM(o.total) {join} GROUP BY b.country"),
         "COUNT(*)": repeat(scans, "SELECT COUNT(*) FROM orders"),

@@ -12,7 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** A client program that the tests do not build. .ci/install-clients installs them all. */
+/** A client program that the tests do not build. .ci/install installs them all. */
 enum ExternalProgram {
   MARIADB("mariadb", "--version"),
   MARIADB_DUMP("mariadb-dump", "--version"),
@@ -51,7 +51,7 @@ enum ExternalProgram {
   Result tryRun(List<String> arguments, byte[] input) throws IOException, InterruptedException {
     assumeTrue(
         System.getenv("CI") != null || isInstalled(),
-        this + " is not installed; run .ci/install-clients");
+        this + " is not installed; run .ci/install");
     return execute(arguments, input, TestCluster.getShared().getPassword());
   }
 
