@@ -50,8 +50,7 @@ enum ExternalProgram {
   /** Skips the calling test if the program is missing, except in CI, where that is a failure. */
   Result tryRun(List<String> arguments, byte[] input) throws IOException, InterruptedException {
     assumeTrue(
-        System.getenv("CI") != null || isInstalled(),
-        this + " is not installed; run .ci/install");
+        System.getenv("CI") != null || isInstalled(), this + " is not installed; run .ci/install");
     return execute(arguments, input, TestCluster.getShared().getPassword());
   }
 
