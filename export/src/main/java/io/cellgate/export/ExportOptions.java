@@ -25,17 +25,21 @@ public record ExportOptions(
     long diskBudgetBytes,
     Duration timeout) {
   /** The defaults. At this rate, 3 TB on 256 shards take 98 minutes. */
-  public static final ExportOptions DEFAULT =
-      new ExportOptions(
-          false,
-          2_000_000,
-          null,
-          0,
-          1,
-          256_000_000,
-          Duration.ofHours(1),
-          FreezeTerms.DEFAULT_DISK_BUDGET_BYTES,
-          Duration.ofMinutes(2));
+  public static final ExportOptions DEFAULT = create(2_000_000, Duration.ofHours(1));
+
+  /** Returns the options of a new export by one process. */
+  public static ExportOptions create(long bytesPerSecond, Duration lease) {
+    return new ExportOptions(
+        false,
+        bytesPerSecond,
+        null,
+        0,
+        1,
+        256_000_000,
+        lease,
+        FreezeTerms.DEFAULT_DISK_BUDGET_BYTES,
+        Duration.ofMinutes(2));
+  }
 
   ShardReader.Policy getReadPolicy() {
     return new ShardReader.Policy(site, bytesPerSecond > 0, timeout);

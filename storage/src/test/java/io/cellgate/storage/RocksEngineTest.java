@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -68,6 +70,53 @@ final class RocksEngineTest extends EngineContract {
 
     assertThat(readAll(engine)).containsExactly("63=33");
     assertThatThrownBy(() -> snapshot.get(encode("a"))).isInstanceOf(IllegalStateException.class);
+  }
+
+  @Test
+  void completeCheckpointSurvivesAReopenAndAnIncompleteOneDoesNot() {
+    put("a", "1");
+    put("b", "2");
+    engine.createCheckpoint().complete(List.of(new Write(encode("a"), null)), encode("kept"));
+    var _ = engine.createCheckpoint();
+    put("b", "3");
+    engine.flush();
+    reopen();
+
+    assertThat(engine.getStoredCheckpoints()).hasSize(1);
+    Checkpoint checkpoint = engine.getStoredCheckpoints().getFirst();
+    assertThat(checkpoint.getDescription()).isEqualTo(encode("kept"));
+    assertThat(readAll(checkpoint)).containsExactly("62=32");
+    assertThat(readAll(engine)).containsExactly("61=31", "62=33");
+
+    checkpoint.close();
+    engine.close();
+    assertThat(root.resolve("checkpoints")).isEmptyDirectory();
+  }
+
+  @Test
+  void checkpointRetainsOnlyTheFilesThatTheEngineHasDropped() {
+    byte[] value = new byte[500_000];
+    new Random(1).nextBytes(value);
+    engine.tryWrite(List.of(new Write(encode("a"), value)), List.of());
+    Checkpoint checkpoint = engine.createCheckpoint();
+    assertThat(checkpoint.getRetainedBytes()).isLessThan(value.length);
+    assertThat(checkpoint.estimateBytes(ALL_KEYS)).isGreaterThanOrEqualTo(value.length);
+
+    persistImport("b", "2").activate();
+    assertThat(checkpoint.getRetainedBytes()).isGreaterThan(value.length);
+    assertThat(checkpoint.get(encode("a"))).isEqualTo(value);
+  }
+
+  @Test
+  void damagedCheckpointIsDeletedAndTheEngineOpens() throws IOException {
+    put("a", "1");
+    engine.createCheckpoint().complete(List.of(), encode("damaged"));
+    engine.close();
+    Files.writeString(findFile("DESCRIPTION").resolveSibling("CURRENT"), "garbage");
+    engine = openEngine();
+
+    assertThat(engine.getStoredCheckpoints()).isEmpty();
+    assertThat(readAll(engine)).containsExactly("61=31");
   }
 
   @Test

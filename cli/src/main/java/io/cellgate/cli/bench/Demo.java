@@ -21,6 +21,7 @@ import io.cellgate.workload.report.Percentiles;
 import io.cellgate.workload.report.RequestClass;
 import io.cellgate.workload.report.RequestSummary;
 import io.cellgate.workload.report.TextReport;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -48,12 +49,14 @@ public final class Demo {
           new Phase("cut off", CUT_OFF_SECOND, HEAL_SECOND),
           new Phase("healed", HEAL_SECOND, END_SECOND));
 
+  private final ClusterConfig config;
   private final ClusterAdmin admin;
   private final PrintWriter output;
   private final Target target;
   private final Dataset dataset = new Dataset(BUYER_COUNT, 0, 1);
 
   public Demo(ClusterConfig config, ClusterAdmin admin, PrintWriter output) {
+    this.config = config;
     this.admin = admin;
     this.output = output;
     this.target = BenchCluster.createTarget(config, JdbcDriver.MARIADB, Map.of());
@@ -80,7 +83,8 @@ public final class Demo {
     }
   }
 
-  private void cutOffSite(RunControl control) throws SQLException, InterruptedException {
+  private void cutOffSite(RunControl control)
+      throws SQLException, IOException, InterruptedException {
     RouterAddress lostRouter = target.routers().getFirst();
     String site = lostRouter.site();
     control.sleepUntilSecond(CUT_OFF_SECOND);
@@ -96,6 +100,10 @@ public final class Demo {
     Thread.sleep(STALENESS_BOUND);
     output.println(
         "  5 s later, site " + site + " refuses to read stale data: " + getRefusal(lostRouter));
+    output.println(
+        "  Exported one cut from the replicas of the other sites, and it reconciles exactly:");
+    output.println("    " + DemoExport.exportAndReconcile(config, dataset.getDatabase()) + ".");
+
     control.sleepUntilSecond(HEAL_SECOND);
     admin.healFaults();
     admin.waitUntilServing(TIMEOUT);

@@ -24,7 +24,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "demo",
     description =
-        "Starts a temporary cluster, runs checked marketplace traffic while a site is cut off, and cleans up.")
+        "Starts a temporary cluster, runs checked marketplace traffic while a site is cut off, exports, and cleans up.")
 final class DemoCommand implements Callable<Integer> {
   /** The fewest that have cross-shard transactions, so that the demo also runs on 2 cores. */
   private static final int SHARD_COUNT = 2;

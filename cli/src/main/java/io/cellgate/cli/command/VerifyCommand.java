@@ -11,6 +11,7 @@ import io.cellgate.cli.local.ProcessLauncher;
 import io.cellgate.cli.local.ShutdownGuard;
 import io.cellgate.cli.verify.FaultKind;
 import io.cellgate.cli.verify.RandomFaults;
+import io.cellgate.cli.verify.RepeatedExports;
 import io.cellgate.workload.verify.Recording;
 import io.cellgate.workload.verify.Verification;
 import io.cellgate.workload.verify.check.Availability;
@@ -119,6 +120,7 @@ final class VerifyCommand implements Callable<Integer> {
             driverOptions.createTarget(config), new Verification.Options(runSeed, rate, duration));
     PrintWriter progress = spec.commandLine().getErr();
     List<Recording.Activity> activities = new ArrayList<>();
+    activities.add(new RepeatedExports(config));
     admin.waitUntilServing(SERVING_TIMEOUT);
     if (!kinds.isEmpty()) {
       requireAllRunning(config);

@@ -17,7 +17,9 @@ class DemoIT {
   void showsACheckedRunThroughACutOffAndCleansUp() {
     String output = CommandResult.runCellgate("demo").requireSuccess();
 
-    assertThat(output).contains("refuses to read stale data: error 9001", "Wrong answers: 0");
+    assertThat(output)
+        .contains(
+            "refuses to read stale data: error 9001", "reconciles exactly", "Wrong answers: 0");
     assertThat(
             parseDirectory(output.lines().filter(DemoIT::namesDirectory).findFirst().orElseThrow()))
         .doesNotExist();

@@ -12,10 +12,15 @@ import java.util.List;
 public record CommandResult(int exitCode, String output) {
   /** Runs the packaged {@code cellgate} with {@code arguments}. */
   public static CommandResult runCellgate(String... arguments) {
+    return run(new ProcessBuilder(createCommand(arguments)));
+  }
+
+  /** Returns a mutable command line for the packaged {@code cellgate}. */
+  public static List<String> createCommand(String... arguments) {
     List<String> command =
         new ArrayList<>(List.of("bash", System.getProperty("cellgate.home") + "/bin/cellgate"));
     command.addAll(List.of(arguments));
-    return run(new ProcessBuilder(command));
+    return command;
   }
 
   public static CommandResult run(ProcessBuilder builder) {

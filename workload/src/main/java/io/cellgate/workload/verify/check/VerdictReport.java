@@ -44,14 +44,17 @@ public final class VerdictReport {
         history.faults().size(),
         writeCount,
         crossShardCount);
-    addLine(
-        "Index rebuilds: %d",
-        history.operations().stream()
-            .filter(operation -> operation.kind() == Operation.Kind.INDEX_REBUILD)
-            .filter(operation -> operation.outcome() == Operation.Outcome.SUCCEEDED)
-            .count());
+    addLine("Index rebuilds: %d", countSuccesses(history, Operation.Kind.INDEX_REBUILD));
+    addLine("Exports: %d", countSuccesses(history, Operation.Kind.EXPORT));
     addLine("Errors by code (0 is no response): %s", errorCounts);
     addLine("Stalest replica read: %.3f s", verdict.maxStalenessNanos() / 1e9);
+  }
+
+  private static long countSuccesses(History history, Operation.Kind kind) {
+    return history.operations().stream()
+        .filter(operation -> operation.kind() == kind)
+        .filter(operation -> operation.outcome() == Operation.Outcome.SUCCEEDED)
+        .count();
   }
 
   private void addAvailability(Availability availability) {

@@ -34,6 +34,8 @@ public record Operation(
     WRITE_TRANSACTION,
     /** Builds a new secondary index, then drops the old one. */
     INDEX_REBUILD,
+    /** A read of every list by {@code cellgate export}, which uses no router. */
+    EXPORT,
     /** A replica read after the load and the faults have ended. */
     FINAL_REPLICA_READ,
     /** A primary read after all else, which defines the order of each list. */

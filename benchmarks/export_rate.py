@@ -1,0 +1,131 @@
+#!/usr/bin/env python3
+"""Measures unthrottled exports of a local cluster. Linux only. See docs/export.md."""
+
+import argparse
+import json
+import random
+import re
+import resource
+import shutil
+import subprocess
+import tempfile
+import time
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+CELLGATE = str(Path(__file__).resolve().parent.parent / "bin" / "cellgate")
+BATCH_ROW_COUNT = 1000
+LOADER_COUNT = 8
+IDLE_SECONDS = 5
+SCHEMA = """CREATE TABLE app.orders (
+  buyer_id BIGINT NOT NULL, order_id BIGINT NOT NULL, seller_id BIGINT NOT NULL,
+  amount DECIMAL(12,2) NOT NULL, currency CHAR(3) NOT NULL,
+  status ENUM('placed','paid','shipped','refunded') NOT NULL,
+  created_at DATETIME(6) NOT NULL, shipped_at DATETIME, payment_reference CHAR(32) NOT NULL,
+  address VARCHAR(200) NOT NULL, PRIMARY KEY (buyer_id, order_id))"""
+
+
+def run_sql(options: argparse.Namespace, sql: str) -> None:
+    password = (options.data_dir / "secrets" / "root.password").read_text().strip()
+    command = ["mariadb", "-h127.0.0.1", f"-P{options.port}", "-uroot", f"-p{password}"]
+    subprocess.run(command, input=sql, text=True, check=True)
+
+
+def insert_orders(options: argparse.Namespace, first_order_id: int) -> None:
+    generator = random.Random(first_order_id)
+    words = [random.Random(seed).randbytes(4).hex() for seed in range(2000)]
+
+    def format_time() -> str:
+        return time.strftime("%F %T", time.gmtime(generator.randrange(16 * 10**8, 18 * 10**8)))
+
+    def format_row(order_id: int) -> str:
+        shipped_at = f"'{format_time()}'" if generator.random() < 0.7 else "NULL"
+        return (
+            f"({10**7 + order_id // 5}, {10**9 + order_id}, {generator.randrange(60_000)},"
+            f" {generator.randrange(50_000) / 100}, '{generator.choice(['EUR', 'USD', 'GBP'])}',"
+            f" '{generator.choice(['placed', 'paid', 'shipped', 'refunded'])}',"
+            f" '{format_time()}.{generator.randrange(10**6):06}', {shipped_at},"
+            f" '{generator.randbytes(16).hex()}', '{' '.join(generator.choices(words, k=8))}')"
+        )
+
+    last_order_id = min(first_order_id + 100 * BATCH_ROW_COUNT, options.load_rows)
+    statements = [
+        "INSERT INTO app.orders VALUES "
+        + ",".join(map(format_row, range(start, min(start + BATCH_ROW_COUNT, last_order_id))))
+        for start in range(first_order_id, last_order_id, BATCH_ROW_COUNT)
+    ]
+    run_sql(options, ";\n".join(statements))
+
+
+def get_node_cpu_seconds(pids: list[int]) -> float:
+    fields = [Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split() for pid in pids]
+    return sum(int(process[11]) + int(process[12]) for process in fields) / 100
+
+
+def get_worker_cpu_seconds() -> float:
+    usage = resource.getrusage(resource.RUSAGE_CHILDREN)
+    return usage.ru_utime + usage.ru_stime
+
+
+def measure_export(options: argparse.Namespace, pids: list[int]) -> None:
+    idle_start = get_node_cpu_seconds(pids)
+    time.sleep(IDLE_SECONDS)
+    node_start = get_node_cpu_seconds(pids)
+    idle_cores = (node_start - idle_start) / IDLE_SECONDS
+    output_directory = Path(tempfile.mkdtemp(dir=options.data_dir.parent))
+    worker_start, start_time = get_worker_cpu_seconds(), time.monotonic()
+    command = [CELLGATE, "export", f"--data-dir={options.data_dir}", f"--output={output_directory}"]
+    command += [f"--database={options.database}", f"--tables={options.tables}"]
+    command += [f"--format={options.format}", "--rate=unlimited"]
+    command += [f"--worker-count={options.worker_count}"]
+    workers = [
+        subprocess.Popen(
+            (["taskset", "-c", str(index)] if options.one_core_each else [])
+            + [*command, f"--worker-index={index}"],
+            stdout=subprocess.PIPE,
+            text=True,
+        )
+        for index in range(options.worker_count)
+    ]
+    output = "".join(worker.communicate()[0] for worker in workers)
+    seconds = time.monotonic() - start_time
+    worker_cpu = get_worker_cpu_seconds() - worker_start
+    node_cpu = get_node_cpu_seconds(pids) - node_start - idle_cores * seconds
+    manifest = json.loads((output_directory / "manifest.json").read_text())
+    shutil.rmtree(output_directory)
+    totals = re.findall(r"([\d,.]+) MB read .*100%, took", output)
+    megabytes = sum(float(total.replace(",", "")) for total in totals)
+    file_bytes = sum(file["byte_count"] for table in manifest["tables"] for file in table["files"])
+    print(
+        f"{megabytes:.0f} MB to {file_bytes / 1e6:.0f} MB in {seconds:.1f} s ="
+        f" {megabytes / seconds:.0f} MB/s; CPU: nodes {node_cpu:.1f} s, workers {worker_cpu:.1f} s ="
+        f" {megabytes / (node_cpu + worker_cpu):.0f} MB/s per core",
+        flush=True,
+    )
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--data-dir", type=Path, required=True)
+    parser.add_argument("--port", type=int, default=15306)
+    parser.add_argument("--load-rows", type=int, default=0, help="first create and fill app.orders")
+    parser.add_argument("--database", default="app")
+    parser.add_argument("--tables", default="orders")
+    parser.add_argument("--format", default="parquet")
+    parser.add_argument("--worker-count", type=int, default=1)
+    parser.add_argument("--one-core-each", action="store_true", help="pin each worker to a core")
+    parser.add_argument("--runs", type=int, default=3)
+    options = parser.parse_args()
+    if options.load_rows:
+        run_sql(options, SCHEMA)
+        starts = range(0, options.load_rows, 100 * BATCH_ROW_COUNT)
+        with ProcessPoolExecutor(LOADER_COUNT) as pool:
+            list(pool.map(insert_orders, [options] * len(starts), starts))
+    status_command = [CELLGATE, "cluster", "status", "--json", f"--data-dir={options.data_dir}"]
+    pids = [node["pid"] for node in json.loads(subprocess.check_output(status_command))["nodes"]]
+    for _ in range(options.runs):
+        measure_export(options, pids)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,88 @@
+package io.cellgate.cli.verify;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cellgate.cli.CommandException;
+import io.cellgate.cli.admin.CsvExports;
+import io.cellgate.cli.config.ClusterConfig;
+import io.cellgate.core.shard.Cluster;
+import io.cellgate.export.ExportDefinition;
+import io.cellgate.workload.verify.Recording;
+import io.cellgate.workload.verify.history.Event;
+import io.cellgate.workload.verify.history.Operation;
+import io.cellgate.workload.verify.history.Step;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+
+/** Exports the lists again and again, and records each export as one read of all of them. */
+public record RepeatedExports(ClusterConfig config) implements Recording.Activity {
+  /** The rate makes an export last about this long, so that faults strike in the middle of it. */
+  private static final int EXPORT_SECONDS = 10;
+
+  private static final int STORED_BYTES_PER_LIST = 2100;
+  private static final long MIN_BYTES_PER_SECOND = 10_000;
+  private static final Duration PAUSE = Duration.ofSeconds(2);
+  private static final ExportDefinition.Table TABLE =
+      new ExportDefinition.Table("lists", List.of("id", "elements"), null);
+
+  @Override
+  public void run(Recording recording) throws IOException, InterruptedException {
+    long listCount = 0;
+    while (recording.getRemainingNanos() > PAUSE.toNanos()) {
+      Thread.sleep(PAUSE);
+      long shardBytes = listCount * STORED_BYTES_PER_LIST / config.getTopology().getShardCount();
+      try {
+        listCount =
+            recordExport(recording, Math.max(MIN_BYTES_PER_SECOND, shardBytes / EXPORT_SECONDS));
+      } catch (CommandException e) {
+        recording
+            .historyFile()
+            .appendClusterFailure(
+                new Event.ClusterFailure(
+                    "an export failed: " + e.getMessage(), recording.getElapsedNanos()));
+      }
+    }
+  }
+
+  /** Returns the number of lists that were exported. */
+  private int recordExport(Recording recording, long bytesPerSecond) throws IOException {
+    long startNanos = recording.getElapsedNanos();
+    List<String> lines =
+        requireNonNull(
+            CsvExports.exportLines(
+                    config, recording.table().database(), List.of(TABLE), bytesPerSecond)
+                .get(TABLE.name()));
+    List<Step.Row> rows = new ArrayList<>(lines.stream().map(RepeatedExports::parseRow).toList());
+    Set<Long> keys = rows.stream().map(Step.Row::key).collect(Collectors.toSet());
+    LongStream.range(0, keys.stream().max(Long::compare).orElse(0L))
+        .filter(key -> !keys.contains(key))
+        .forEach(key -> rows.add(new Step.Row(key, "")));
+    recording
+        .historyFile()
+        .appendOperation(
+            new Operation(
+                Operation.Kind.EXPORT,
+                config.getRouters().getFirst().site(),
+                startNanos,
+                recording.getElapsedNanos(),
+                Cluster.MAX_STALENESS_NANOS,
+                List.of(),
+                List.of(new Step(Step.Type.READ, startNanos, rows)),
+                Operation.Outcome.SUCCEEDED,
+                List.of()));
+    return lines.size();
+  }
+
+  /** Parses {@code id,"elements"}. */
+  private static Step.Row parseRow(String line) {
+    int separator = line.indexOf(',');
+    return new Step.Row(
+        Long.parseLong(line.substring(0, separator)),
+        line.substring(separator + 2, line.length() - 1));
+  }
+}

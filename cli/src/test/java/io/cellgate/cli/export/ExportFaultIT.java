@@ -1,0 +1,237 @@
+package io.cellgate.cli.export;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellgate.cli.admin.ClusterStatus;
+import io.cellgate.cli.bench.BenchCluster;
+import io.cellgate.cli.config.ProcessConfig;
+import io.cellgate.cli.harness.CommandResult;
+import io.cellgate.cli.harness.Queries;
+import io.cellgate.cli.harness.TestCluster;
+import io.cellgate.workload.client.JdbcDriver;
+import io.cellgate.workload.marketplace.Dataset;
+import io.cellgate.workload.marketplace.Loader;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Exports the marketplace beside cross-shard writes while processes fail, and reconciles it. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class ExportFaultIT {
+  private static final int BUYER_COUNT = 4000;
+  private static final Dataset DATASET = new Dataset(BUYER_COUNT, 0, 1);
+
+  /** The buyers come between the two sides of each transaction, and take 8 s at the slow rate. */
+  private static final String SELECTION =
+      "--database "
+          + DATASET.getDatabase()
+          + " --tables payments,refunds,buyers,seller_credits,seller_debits,seller_balances";
+
+  private static final String SLOW_SELECTION = SELECTION + " --rate 28kB --file-size 10kB";
+
+  private TestCluster cluster;
+  private PaymentTraffic traffic;
+  private Path output;
+
+  @BeforeAll
+  void startCluster() throws Exception {
+    cluster = TestCluster.start(2);
+    new Loader(BenchCluster.createTarget(cluster.getConfig(), JdbcDriver.MYSQL, Map.of()), DATASET)
+        .load();
+    traffic = new PaymentTraffic(cluster, DATASET.getDatabase());
+  }
+
+  @BeforeEach
+  void restoreCluster(@TempDir Path directory) {
+    output = directory.resolve("export");
+    cluster.startStopped();
+    cluster.waitUntilServing();
+    traffic.waitForCommits();
+  }
+
+  @AfterAll
+  void stopCluster() {
+    try (TestCluster _ = cluster) {
+      traffic.close();
+    }
+  }
+
+  @Test
+  void reconcilesWithAllSitesUpAndReadsNoPrimary() throws Exception {
+    Map<String, Long> pagesBefore = countPagesOfPrimaries();
+    long committedCount = traffic.getPaymentCount();
+    String token = traffic.getToken();
+    try (ExportProcess export =
+        new ExportProcess(cluster, output, SLOW_SELECTION + " --token " + token)) {
+      assertThat(export.waitForExit().requireSuccess())
+          .containsPattern("\\d+%, 0:\\d\\d:\\d\\d left");
+    }
+
+    assertReconciled(committedCount);
+    Map<String, Long> pagesAfter = countPagesOfPrimaries();
+    pagesAfter.keySet().retainAll(pagesBefore.keySet());
+    assertThat(pagesBefore).containsAllEntriesOf(pagesAfter);
+  }
+
+  @Test
+  void reconcilesWithASiteDownFromTheStart() throws Exception {
+    cluster.killSite("a");
+    traffic.waitForCommits();
+    long committedCount = traffic.getPaymentCount();
+    try (ExportProcess export =
+        new ExportProcess(cluster, output, SELECTION + " --token " + traffic.getToken())) {
+      export.waitForExit().requireSuccess();
+    }
+
+    assertReconciled(committedCount);
+  }
+
+  @Test
+  void reconcilesWhenTheSiteThatItReadsIsKilledMidway() throws Exception {
+    try (ExportProcess export = new ExportProcess(cluster, output, SLOW_SELECTION + " --site b")) {
+      export.waitUntilMidway("buyers");
+      cluster.killSite("b");
+      export.assertUnfinished();
+      export.waitForExit().requireSuccess();
+    }
+
+    assertReconciled(1);
+  }
+
+  @Test
+  void resumesAtTheSameCutAfterItAndEveryNodeWereKilled() throws Exception {
+    try (ExportProcess export = new ExportProcess(cluster, output, SLOW_SELECTION)) {
+      export.waitUntilMidway("buyers");
+      export.kill();
+      export.assertUnfinished();
+    }
+    cluster.kill(cluster.getConfig().getProcessIds().toArray(String[]::new));
+    cluster.startStopped();
+    traffic.waitForCommits();
+
+    assertThat(runExport(SELECTION).requireFailure()).contains("add --resume");
+    assertThat(runExport(SELECTION + " --resume --format csv").requireFailure())
+        .contains("a different database, tables");
+    runExport(SELECTION + " --resume").requireSuccess();
+    assertReconciled(1);
+  }
+
+  @Test
+  void twoWorkersShareOneCut() throws Exception {
+    String options = SELECTION + " --worker-count 2 --worker-index ";
+    try (ExportProcess second = new ExportProcess(cluster, output, options + "1 --rate 100kB")) {
+      runExport(options + "0").requireSuccess();
+      second.waitForExit().requireSuccess();
+    }
+
+    assertReconciled(1);
+  }
+
+  @Test
+  void failsClearlyWhenAnOperatorReleasesItsCut() throws Exception {
+    try (ExportProcess export =
+        new ExportProcess(cluster, output, SELECTION + " --rate 4kB --file-size 1kB")) {
+      export.waitUntilMidway("buyers");
+      String cuts = cluster.runCommand("cuts", "list").requireSuccess();
+      String line =
+          cuts.lines().filter(row -> row.endsWith(output.toString())).findAny().orElseThrow();
+      cluster.runCommand("cuts", "release", line.substring(0, line.indexOf(' '))).requireSuccess();
+
+      assertThat(export.waitForExit().requireFailure())
+          .contains("it was released", "Start a new export");
+      export.assertUnfinished();
+    }
+  }
+
+  @Test
+  void failsClearlyWhenItsDiskBudgetIsSpentWhileWritesGoOn() throws Exception {
+    assertThat(runExport(SELECTION + " --rate 4kB --disk-budget 1kB").requireFailure())
+        .contains("more than its disk budget of 1000 bytes");
+
+    assertThat(output.resolve("manifest.json")).doesNotExist();
+    traffic.waitForCommits();
+  }
+
+  @Test
+  void sqlSnapshotOutlivesTheHistoryAndARestartOfEveryNode() throws Exception {
+    try (Connection connection = cluster.connect("c", DATASET.getDatabase());
+        Statement statement = connection.createStatement()) {
+      statement.execute("START TRANSACTION WITH CONSISTENT SNAPSHOT");
+      String payments = sumAmounts(connection, "payments");
+      // 16 MB, which is more than the sockets hold, so that the scan waits for this consumer.
+      statement.setFetchSize(Integer.MIN_VALUE);
+      int rowCount = 0;
+      try (ResultSet rows = statement.executeQuery("SELECT REPEAT(address, 42) FROM buyers")) {
+        Thread.sleep(Duration.ofSeconds(12));
+        traffic.waitForCommits();
+        while (rows.next()) {
+          rowCount++;
+        }
+      }
+      assertThat(rowCount).isEqualTo(BUYER_COUNT);
+      assertThat(sumAmounts(connection, "seller_credits")).isEqualTo(payments);
+
+      cluster.kill(
+          cluster.getConfig().getNodes().stream().map(ProcessConfig::id).toArray(String[]::new));
+      cluster.startStopped();
+      traffic.waitForCommits();
+      assertThat(sumAmounts(connection, "payments")).isEqualTo(payments);
+    }
+  }
+
+  private CommandResult runExport(String options) throws Exception {
+    try (ExportProcess export = new ExportProcess(cluster, output, options)) {
+      return export.waitForExit();
+    }
+  }
+
+  private static String sumAmounts(Connection connection, String table) throws SQLException {
+    return Queries.queryRows(connection, "SELECT COUNT(*), SUM(amount_cents) FROM " + table)
+        .getFirst();
+  }
+
+  private Map<String, Long> countPagesOfPrimaries() {
+    return cluster.getStatus().nodes().stream()
+        .filter(node -> node.role() == ClusterStatus.Role.PRIMARY)
+        .collect(
+            Collectors.toMap(
+                ClusterStatus.Node::id,
+                node -> node.process().counters().get("node_export_pages_total")));
+  }
+
+  private void assertReconciled(long minPaymentCount) throws Exception {
+    try (ExportFiles files = new ExportFiles(output)) {
+      assertThat(files.queryNumber("SELECT COUNT(*) FROM payments"))
+          .isGreaterThanOrEqualTo(minPaymentCount);
+      assertThat(files.queryRows("SELECT COUNT(*), COUNT(DISTINCT buyer_id) FROM buyers"))
+          .containsExactly(BUYER_COUNT + " " + BUYER_COUNT);
+      assertThat(files.queryRows("FROM payments ORDER BY order_id"))
+          .isEqualTo(files.queryRows("FROM seller_credits ORDER BY order_id"));
+      assertThat(files.queryRows("FROM refunds ORDER BY order_id"))
+          .isEqualTo(files.queryRows("FROM seller_debits ORDER BY order_id"));
+      assertThat(
+              files.queryRows(
+                  """
+                  SELECT seller_id FROM (
+                    SELECT seller_id, balance_cents AS cents FROM seller_balances
+                    UNION ALL SELECT seller_id, -amount_cents FROM payments
+                    UNION ALL SELECT seller_id, amount_cents FROM refunds)
+                  GROUP BY seller_id HAVING SUM(cents) <> 0
+                  """))
+          .isEmpty();
+    }
+    assertThat(cluster.runCommand("cuts", "list").requireSuccess())
+        .doesNotContain(output.toString());
+  }
+}
