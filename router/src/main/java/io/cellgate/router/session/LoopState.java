@@ -15,6 +15,7 @@ final class LoopState {
   final EventLoop loop;
   final Cluster cluster;
   final AccountRefresher accounts;
+  final AdmissionControl admission;
   final Normalizer normalizer = new Normalizer();
   final Map<Integer, Session> sessions = new HashMap<>();
   private final long clusterId;
@@ -24,6 +25,7 @@ final class LoopState {
   LoopState(SqlLoop sqlLoop, long clusterId, CatalogCache catalogs) {
     this.loop = sqlLoop.loop();
     this.cluster = sqlLoop.cluster();
+    this.admission = new AdmissionControl(loop);
     this.clusterId = clusterId;
     this.accounts = new AccountRefresher(loop, cluster, catalogs);
   }

@@ -284,6 +284,8 @@ final class TransactionState {
   }
 
   private ShardSession openSession(boolean writes, Catalog catalog) {
+    // Not at BEGIN: a client that pipelines its statements would then run them under autocommit.
+    state.loop.admission.requireAdmission();
     SessionSettings settings = state.getSettings();
     Cluster cluster = state.loop.cluster;
     minPosition = Math.max(state.getPosition(), catalog.getPosition());

@@ -29,9 +29,14 @@ public final class TestLoop implements EventLoop {
     if (task == null) {
       return false;
     }
-    nowNanos = task.dueNanos;
+    nowNanos = Math.max(nowNanos, task.dueNanos);
     task.action.run();
     return true;
+  }
+
+  /** Lets time pass without running a task, as a busy loop does. */
+  public void advanceTime(long nanos) {
+    nowNanos += nanos;
   }
 
   public void runUntil(BooleanSupplier condition) {

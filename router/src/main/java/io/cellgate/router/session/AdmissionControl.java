@@ -1,0 +1,60 @@
+package io.cellgate.router.session;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.runtime.EventLoop;
+
+/**
+ * Refuses the new work that one event loop has no time for. A request waits in its socket for as
+ * long as the loop takes over the previous batch of ready connections, so an overloaded loop limits
+ * the time in which each batch admits work. See journal/overload.md.
+ */
+final class AdmissionControl {
+  private static final long BATCH_BUDGET_NANOS = MILLISECONDS.toNanos(10);
+
+  /** A loop whose batches all exceed the budget for this long is not just absorbing a burst. */
+  private static final long BURST_NANOS = MILLISECONDS.toNanos(500);
+
+  /** Overload ends once no batch has exceeded the budget for this long. */
+  private static final long RECOVERY_NANOS = MILLISECONDS.toNanos(200);
+
+  private final EventLoop loop;
+  private final Runnable finishBatchTask = this::finishBatch;
+  private boolean isInBatch;
+  private long batchStartNanoTime;
+  private long lastLongBatchNanoTime;
+  private long backlogNanos;
+  private boolean isOverloaded;
+
+  AdmissionControl(EventLoop loop) {
+    this.loop = loop;
+  }
+
+  /** Throws {@link ClusterError#OVERLOADED} unless a statement or transaction may start. */
+  void requireAdmission() {
+    if (!isInBatch) {
+      // Tasks run after all ready connections have been read.
+      isInBatch = true;
+      batchStartNanoTime = loop.nanoTime();
+      isOverloaded &= batchStartNanoTime - lastLongBatchNanoTime < RECOVERY_NANOS;
+      loop.execute(finishBatchTask);
+    } else if (isOverloaded && loop.nanoTime() - batchStartNanoTime > BATCH_BUDGET_NANOS) {
+      throw ClusterError.OVERLOADED.toException("Refused: the router is overloaded");
+    }
+  }
+
+  private void finishBatch() {
+    isInBatch = false;
+    long now = loop.nanoTime();
+    long durationNanos = now - batchStartNanoTime;
+    if (durationNanos <= BATCH_BUDGET_NANOS) {
+      backlogNanos = 0;
+      return;
+    }
+    // One long pause, of the collector or the whole process, is not overload.
+    backlogNanos += Math.min(durationNanos, BURST_NANOS / 4);
+    isOverloaded |= backlogNanos >= BURST_NANOS;
+    lastLongBatchNanoTime = now;
+  }
+}

@@ -1,0 +1,58 @@
+package io.cellgate.router.session;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellgate.core.error.DatabaseException;
+import io.cellgate.sql.testing.TestLoop;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class AdmissionControlTest {
+  private final TestLoop loop = new TestLoop();
+  private final AdmissionControl admission = new AdmissionControl(loop);
+
+  @Test
+  void absorbsABurstThenLimitsEachBatchToItsBudget() {
+    for (int batch = 0; batch < 10; batch++) {
+      assertThat(runBatch(50, 1)).isEqualTo(50);
+    }
+    assertThat(runBatch(50, 1)).isEqualTo(11);
+    assertThat(runBatch(50, 1)).isEqualTo(11);
+    assertThat(runBatch(5, 1)).isEqualTo(5);
+  }
+
+  @Test
+  void absorbsABurstAgainAfterTheOverloadEnds() {
+    IntStream.range(0, 20).forEach(_ -> runBatch(50, 1));
+    loop.advanceTime(SECONDS.toNanos(1));
+
+    assertThat(runBatch(5, 1)).isEqualTo(5);
+    assertThat(runBatch(50, 1)).isEqualTo(50);
+    assertThat(runBatch(50, 1)).isEqualTo(50);
+  }
+
+  @Test
+  void oneLongPauseIsNotOverload() {
+    runBatch(1, 10_000);
+
+    assertThat(runBatch(50, 1)).isEqualTo(50);
+  }
+
+  /** Returns the number of admitted requests. A refusal takes no time. */
+  private int runBatch(int requestCount, long millisPerRequest) {
+    int admittedCount = 0;
+    for (int request = 0; request < requestCount; request++) {
+      try {
+        admission.requireAdmission();
+        admittedCount++;
+        loop.advanceTime(MILLISECONDS.toNanos(millisPerRequest));
+      } catch (DatabaseException e) {
+        assertThat(e.getCode()).isEqualTo(9002);
+      }
+    }
+    loop.runNextTask();
+    return admittedCount;
+  }
+}
