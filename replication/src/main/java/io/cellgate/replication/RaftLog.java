@@ -289,6 +289,11 @@ public final class RaftLog implements ReplicatedLog {
     }
 
     @Override
+    public boolean isOnlyCopyInSite() {
+      return environment.isOnlyCopyInSite();
+    }
+
+    @Override
     public boolean isDiskStalled() {
       return !writer.describeStall().isEmpty();
     }

@@ -26,6 +26,12 @@ public record ReplicationEnvironment(
     Disk disk,
     Disk mirror,
     Counters counters) {
+  boolean isOnlyCopyInSite() {
+    return topology.getCopies(node.shard()).stream()
+            .filter(copy -> copy.site().equals(node.site()))
+            .count()
+        == 1;
+  }
 
   /** Returns the ids of the shard's copies, in order of preference as its primary. */
   public List<String> getCopyIds() {

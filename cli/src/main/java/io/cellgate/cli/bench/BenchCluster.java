@@ -4,7 +4,7 @@ import io.cellgate.cli.admin.ClusterStatus;
 import io.cellgate.cli.admin.ProcessStatus;
 import io.cellgate.cli.config.ClusterConfig;
 import io.cellgate.cli.config.Secrets;
-import io.cellgate.workload.bench.BenchmarkOptions;
+import io.cellgate.workload.bench.Benchmark;
 import io.cellgate.workload.client.ConnectionFactory;
 import io.cellgate.workload.client.JdbcDriver;
 import io.cellgate.workload.client.RouterAddress;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Describes a cluster to the workload, which knows nothing of its configuration or status. */
 public final class BenchCluster {
   /** Measured: one carrier thread sends about 22,000 reads/s of the mix. */
-  private static final int READS_PER_SECOND_PER_THREAD = 12_000;
+  private static final int REQUESTS_PER_SECOND_PER_THREAD = 10_000;
 
   private BenchCluster() {}
 
@@ -52,11 +52,11 @@ public final class BenchCluster {
   }
 
   /** Limits this JVM's carrier threads to what the clients need, because idle ones spin. */
-  public static void limitClientThreads(BenchmarkOptions options) {
+  public static void limitClientThreads(Benchmark benchmark) {
     ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class)
         .setParallelism(
             Math.min(
-                2 + (int) (options.computeLocalReadRate() / READS_PER_SECOND_PER_THREAD),
+                2 + (int) (benchmark.getPeakRequestRate() / REQUESTS_PER_SECOND_PER_THREAD),
                 Runtime.getRuntime().availableProcessors()));
   }
 

@@ -73,8 +73,9 @@ public final class Demo {
             .formatted(readRate, readRate / 16, WARMUP.toSeconds() + END_SECOND));
     BenchmarkOptions options =
         BenchmarkOptions.createDefault(dataset, readRate, WARMUP, Duration.ofSeconds(END_SECOND));
-    BenchCluster.limitClientThreads(options);
-    BenchmarkResult result = new Benchmark(target, options, this::cutOffSite).run(Map::of);
+    Benchmark benchmark = new Benchmark(target, options, this::cutOffSite);
+    BenchCluster.limitClientThreads(benchmark);
+    BenchmarkResult result = benchmark.run(Map::of);
     printPhases(result);
     output.print(TextReport.formatChecks(result));
     output.flush();

@@ -183,7 +183,7 @@ final class BenchCommand implements Callable<Integer> {
     if (!loadOnly) {
       progress.println(
           "Running for " + warmup.plus(options.duration()).toSeconds() + " s, then reconciling...");
-      BenchCluster.limitClientThreads(options);
+      BenchCluster.limitClientThreads(benchmark);
       Supplier<Map<String, ServerUsage>> usage =
           () -> clientIndex == 0 ? BenchCluster.getUsage(admin.getStatus()) : Map.of();
       BenchmarkResult result =

@@ -166,7 +166,7 @@ public final class Consensus {
     }
     LOGGER.info("{} is primary of term {}", getCopyId(copy.index), log.getTerm());
     electionCount.increment();
-    primary = new Primary(copy, options, now);
+    primary = new Primary(copy, options, victory == VoteKind.TRANSFER, now);
     copy.listener.onElected(log.getTerm(), primary.firstIndex);
   }
 

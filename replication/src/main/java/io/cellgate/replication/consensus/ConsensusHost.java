@@ -21,6 +21,8 @@ public interface ConsensusHost {
 
   boolean isDiskStalled();
 
+  boolean isOnlyCopyInSite();
+
   /** An image that is being sent. */
   interface SnapshotTransfer {
     /** Returns the index of the last entry that the image reflects. */

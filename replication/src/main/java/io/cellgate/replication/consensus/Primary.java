@@ -61,7 +61,7 @@ final class Primary {
   private long nextDiskBatchTime = Long.MIN_VALUE;
 
   /** Takes the role and appends the term's first entry. */
-  Primary(LocalCopy copy, ReplicationOptions options, long now) {
+  Primary(LocalCopy copy, ReplicationOptions options, boolean transferred, long now) {
     this.copy = copy;
     this.log = copy.log;
     this.idleIntervalNanos = options.idleIntervalNanos();
@@ -71,7 +71,7 @@ final class Primary {
             .filter(index -> index != copy.index)
             .mapToObj(index -> new FollowerProgress(copy, index, options, now))
             .toList();
-    this.successorPolicy = new SuccessorPolicy(copy, followers, options);
+    this.successorPolicy = new SuccessorPolicy(copy, followers, options, transferred);
     this.batchIntervals = new BatchIntervals(followers);
     this.matchIndexes = new Quorum(copy.getCopyCount());
     this.leaseTimes = new Quorum(copy.getCopyCount());

@@ -11,6 +11,10 @@ import java.util.List;
 final class SuccessorPolicy {
   private static final long CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
   private static final long REQUEST_TIMEOUT_NANOS = SECONDS.toNanos(5);
+
+  /** A site's only copy wins an election if its log is longest, and leaves that site no replica. */
+  private static final long ONLY_COPY_FAILBACK_DELAY_NANOS = SECONDS.toNanos(2);
+
   private static final long NEVER = Long.MAX_VALUE;
 
   private final LocalCopy copy;
@@ -30,11 +34,18 @@ final class SuccessorPolicy {
   private int requestedCopy = -1;
   private long requestDeadline = Long.MIN_VALUE;
 
-  SuccessorPolicy(LocalCopy copy, List<FollowerProgress> followers, ReplicationOptions options) {
+  SuccessorPolicy(
+      LocalCopy copy,
+      List<FollowerProgress> followers,
+      ReplicationOptions options,
+      boolean transferred) {
     this.copy = copy;
     this.followers = followers;
     // The random part spreads the transfers of many shards after a site returns.
-    long delay = options.failbackDelayNanos();
+    long delay =
+        !transferred && copy.host.isOnlyCopyInSite()
+            ? ONLY_COPY_FAILBACK_DELAY_NANOS
+            : options.failbackDelayNanos();
     this.failbackDelayNanos = delay + copy.host.getRandom().nextLong(delay / 2 + 1);
     this.failbackTimes = new long[copy.getCopyCount()];
     Arrays.fill(failbackTimes, NEVER);

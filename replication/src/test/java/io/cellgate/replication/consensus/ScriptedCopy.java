@@ -101,6 +101,11 @@ final class ScriptedCopy implements ConsensusHost, ReplicatedLog.Listener, Event
   }
 
   @Override
+  public boolean isOnlyCopyInSite() {
+    return false;
+  }
+
+  @Override
   public boolean isDiskStalled() {
     return false;
   }

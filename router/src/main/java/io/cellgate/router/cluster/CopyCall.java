@@ -19,6 +19,9 @@ final class CopyCall {
   private static final long MIN_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
   private static final long MAX_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
 
+  /** The limit while a copy holds the request. Thousands of reads may be waiting for a position. */
+  private static final long MAX_OUTSTANDING_CHECK_INTERVAL_NANOS = SECONDS.toNanos(1);
+
   /** A hedge goes to another site only after this, since the answer costs a round trip anyway. */
   private static final long REMOTE_HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(150);
 
@@ -99,7 +102,12 @@ final class CopyCall {
       client
           .getLoop()
           .schedule(
-              Math.clamp(elapsedNanos / 2, MIN_CHECK_INTERVAL_NANOS, MAX_CHECK_INTERVAL_NANOS),
+              Math.clamp(
+                  elapsedNanos / 2,
+                  MIN_CHECK_INTERVAL_NANOS,
+                  outstandingCount > 0
+                      ? MAX_OUTSTANDING_CHECK_INTERVAL_NANOS
+                      : MAX_CHECK_INTERVAL_NANOS),
               this::checkProgress);
     }
   }

@@ -1,6 +1,7 @@
 package io.cellgate.router.cluster;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.topology.NodeSpec;
 import io.cellgate.router.cluster.ShardRoute.Rank;
@@ -19,27 +20,36 @@ final class ShardHealth {
   /** After a failover every follower is briefly far behind, which must not send reads elsewhere. */
   private static final long LAG_GRACE_NANOS = MILLISECONDS.toNanos(200);
 
+  /**
+   * A site's only copy hands the primary role on within this time, so it keeps the site's reads.
+   */
+  private static final long ONLY_COPY_PRIMARY_GRACE_NANOS = SECONDS.toNanos(5);
+
   private static final class CopyState {
     final boolean local;
     CopyReport report = CopyReport.DOWN;
     boolean reportedDown;
     long reportNanoTime;
     long lastCurrentNanoTime;
+    long primaryGraceEndNanoTime;
 
     CopyState(boolean local, long nanoTime) {
       this.local = local;
       this.reportNanoTime = nanoTime;
       this.lastCurrentNanoTime = nanoTime;
+      this.primaryGraceEndNanoTime = nanoTime;
     }
   }
 
   private final List<CopyState> copies;
+  private final boolean hasOneLocalCopy;
   private long closedPosition;
   private long resolvedPosition;
   private long resolvedOnAnyCopy;
 
   ShardHealth(List<NodeSpec> specs, String site, long nanoTime) {
     copies = specs.stream().map(spec -> new CopyState(spec.site().equals(site), nanoTime)).toList();
+    hasOneLocalCopy = copies.stream().filter(copy -> copy.local).count() == 1;
   }
 
   void record(int copyIndex, CopyReport report, long nanoTime) {
@@ -89,7 +99,11 @@ final class ShardHealth {
       if (highestClosed - copy.report.closedPosition() <= LAG_THRESHOLD_NANOS) {
         copy.lastCurrentNanoTime = now;
       }
-      ranked.add(rankCopy(copy, index == primaryIndex, now));
+      if (hasOneLocalCopy && copy.local && index != primaryIndex && copy.report.readable()) {
+        copy.primaryGraceEndNanoTime = now + ONLY_COPY_PRIMARY_GRACE_NANOS;
+      }
+      ranked.add(
+          rankCopy(copy, index == primaryIndex && now - copy.primaryGraceEndNanoTime >= 0, now));
     }
     if (!updatePositions(ranked, Rank.LOCAL_REPLICA_AFTER_WAIT)) {
       updatePositions(ranked, Rank.REMOTE_PRIMARY);

@@ -118,6 +118,11 @@ public final class Benchmark {
     return createResult(events);
   }
 
+  /** Returns the requests per second of all streams together. */
+  public double getPeakRequestRate() {
+    return streams.stream().mapToDouble(RequestStream::rate).sum();
+  }
+
   private Tasks.Task createMonitor(RouterAddress router) {
     return () -> routerSelector.monitorRouter(router, target.connectionFactory());
   }

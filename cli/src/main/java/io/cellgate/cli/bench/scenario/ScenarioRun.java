@@ -43,6 +43,9 @@ public final class ScenarioRun implements Scenario {
 
   /** Must be called once the dataset is loaded. */
   public void prepare() throws SQLException, InterruptedException {
+    // The processes load their fault handling code now, instead of competing with the measured
+    // reads.
+    context.restoreCluster();
     scenario.prepare();
   }
 
