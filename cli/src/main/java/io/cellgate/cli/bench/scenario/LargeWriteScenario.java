@@ -19,10 +19,12 @@ final class LargeWriteScenario implements FaultScenario {
   private static final int ROWS_PER_SHARD = 100_000;
   private static final int ROWS_PER_INSERT = 1000;
   private static final int ROW_TEXT_LENGTH = 100;
-  private static final int VALUE_BYTES = 40_000_000;
+  private static final int VALUE_BYTES = 20_000_000;
   private static final Duration PAUSE = Duration.ofSeconds(5);
 
-  /** An UPDATE of 100,000 rows per shard, or a REPLACE of one 40 MB value. */
+  /**
+   * An UPDATE of 100,000 rows per shard, or a REPLACE of one 20 MB value, near the row size limit.
+   */
   enum Kind {
     MANY_ROWS,
     ONE_VALUE
