@@ -78,7 +78,7 @@ final class ReplicationTest {
     shard.getCopy(4).log.requestClosure(Long.MAX_VALUE);
     shard.runFor(2000);
     assertThat(primary.clock.getPosition() - before.position()).isLessThan(SECONDS.toNanos(3));
-    assertThat(primary.log.getCommitted().index() - before.index()).isLessThan(70);
+    assertThat(primary.log.getCommitted().index() - before.index()).isLessThan(6);
   }
 
   @Test
