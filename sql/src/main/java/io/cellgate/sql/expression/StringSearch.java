@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.type.Collation;
+import io.cellgate.sql.type.ValueBudget;
 import io.cellgate.sql.type.Values;
 import java.util.Arrays;
 
@@ -13,6 +14,9 @@ import java.util.Arrays;
 final class StringSearch {
   /** Searching is quadratic at worst, and runs on a node's event loop. */
   private static final long MAX_LENGTH_PRODUCT = 1L << 28;
+
+  /** Charging the worst case ends a page of expensive searches early. */
+  private static final int COMPARISONS_PER_BUDGET_BYTE = 16;
 
   private static final int ANY_CHARACTER = -1;
   private static final int ANY_SEQUENCE = -2;
@@ -161,9 +165,11 @@ final class StringSearch {
   }
 
   private static void checkCost(String first, String second) {
-    if ((long) first.length() * second.length() > MAX_LENGTH_PRODUCT) {
+    long lengthProduct = (long) first.length() * second.length();
+    if (lengthProduct > MAX_LENGTH_PRODUCT) {
       throw SqlError.unsupported(
           "searching when the product of the two string lengths exceeds " + MAX_LENGTH_PRODUCT);
     }
+    ValueBudget.chargeBytes((int) (lengthProduct / COMPARISONS_PER_BUDGET_BYTE));
   }
 }

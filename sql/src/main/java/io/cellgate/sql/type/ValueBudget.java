@@ -16,7 +16,7 @@ public final class ValueBudget {
   private static final int MAX_BYTES = 96 << 20;
 
   /** A scan ends its page after this, which bounds its time and leaves the rest to its last row. */
-  private static final int PAGE_BYTES = 8 << 20;
+  private static final int PAGE_BYTES = 4 << 20;
 
   /** The limits on the size of a statement already bound the sum of smaller values. */
   private static final int MIN_COUNTED_BYTES = 64;
@@ -58,7 +58,7 @@ public final class ValueBudget {
       budget.usedBytes += byteCount;
       if (budget.usedBytes > MAX_BYTES) {
         throw SqlError.QUERY_MEMORY_EXCEEDED.toException(
-            "The statement copies or computes more than %d bytes of values at once"
+            "The statement copies, computes or searches more than %d bytes of values at once"
                 .formatted(MAX_BYTES));
       }
     }

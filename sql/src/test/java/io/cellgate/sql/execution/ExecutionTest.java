@@ -309,12 +309,16 @@ class ExecutionTest {
   }
 
   @Test
-  void largeComputedValuesShortenPages() {
-    assertThat(
-            database.run(
-                "SELECT COUNT(*) FROM stock WHERE LENGTH(REPEAT(note, 40000)) > 0 AND id < 60"))
-        .containsExactly("60");
-    assertThat(getBatchSizes()).hasSizeGreaterThan(4);
+  void largeValuesAndExpensiveSearchesShortenPages() {
+    for (String filter :
+        List.of(
+            "LENGTH(REPEAT(note, 40000)) > 0",
+            "REPEAT(note, 50) NOT LIKE CONCAT('%', REPEAT('x', 5000))")) {
+      cluster.startRecording();
+      assertThat(database.run("SELECT COUNT(*) FROM stock WHERE id < 60 AND " + filter))
+          .containsExactly("60");
+      assertThat(getBatchSizes()).as(filter).hasSizeGreaterThan(4);
+    }
   }
 
   private void assertFails(String sql, ErrorCode expected) {
