@@ -32,7 +32,7 @@ the `Anomaly` that reports a breach. "Not checked" means not by `verify`.
 | 25 | No promise depends on wall clocks; a full or slow disk costs only time | consistency.md, replication.md | All of the above, on separate machines | All |
 
 Not checked by `verify`: that a write is on disk in a second site at the instant of its acknowledgement (clients cannot
-see this; the simulator can), one-way partitions and clock drift (the simulator), SQL semantics, DDL under faults,
+see this; the simulator can), one-way partitions and clock drift (the simulator), SQL semantics, DDL other than index builds,
 accounts, resource limits, and whether reads really run on replicas (`bench` reports that).
 
 ## Not promised, and so not checked

@@ -33,3 +33,53 @@ applied during the handshake, where no bytes reach the connection, so a slow one
 **Fix.** Handshake tasks run on their own thread, and a connected socket gets the 8 s handshake timeout. The logged
 "Unexpected exception" first looked like a failed session resumption; the JDK's source shows it to be a failed decryption,
 which fits the plaintext alert of a client that gave up.
+
+Writes resumed 8.8 and 9.7 s after two later power losses on all machines, including the start of the JVMs. That run had half
+the connections and other changes, so it does not measure this fix alone.
+
+## A node exited instead of rebuilding after it found a damaged table file
+
+**Seen** on separate machines under load, after 16 bytes of a table file were overwritten. The node found the bad checksum and
+set its data aside, then exited with "lock hold by current process". No answer was wrong, and a restart rebuilt it.
+`DamagedFileIT` had passed, because nothing else was reading.
+
+**Root cause.** The node rebuilds inside the same process. Closing the engine released only its own reference, and the long
+snapshots that the run always holds kept the old RocksDB instance open, with its lock on the path of the new one.
+
+**Fix.** The engine tracks its cursors, snapshots and imports, and closes them with itself. Leaving the old instance open under
+another lock was rejected: it would go on deleting files by a path that now belongs to the new one.
+
+**Tests.** `RocksEngineTest.closeReleasesTheFilesDespiteOpenSnapshotCursorAndImport` fails without the fix. `DamagedFileIT` now
+holds a long snapshot.
+
+## Smaller findings
+
+- A node cannot start on a full disk, because RocksDB writes a file when it opens. It printed a stack trace, and now prints the
+  cause alone. Nodes that were running survived 70 s with no free byte.
+- `bench` and `verify` could not connect to a TLS cluster without two driver properties. They now use the cluster's `ca.crt`.
+- Building or dropping an index fails every open transaction that goes on to read that table with error 1412, long snapshots
+  included. That is documented and gives no wrong answer, and it is not fixed. When index rebuilds were added to the traffic they
+  failed an eighth of the long snapshots, so 1412 counts as a conflict, like 1213.
+- The first power-loss run reported `LOW_AVAILABILITY` (64 to 72%) and `LONG_OUTAGE` (37 s), and no other anomaly, in 313,103
+  operations. It had three losses of all machines and three of one site in five minutes. The last site loss came while the copies
+  were still unverified after a loss of all machines, and then a shard needs all five. The run in docs/verify.md lets the
+  cluster recover between losses, with the same limits.
+
+## Does `verify` find planted bugs?
+
+Nine of the simulator's patches were applied to real processes: 2 shards, 300 operations/s, seed 1, one run each.
+
+| Patch | Run | Reported |
+|---|---|---|
+| `ignore-token` | 30 s, no faults | `OLDER_THAN_TOKEN` |
+| `no-read-validation` | 30 s, no faults | 30 `LOST_WRITE`, and five other kinds |
+| `cache-ignores-changes` | 30 s, no faults | 1,259 `STALE_REPLICA_READ`, and four other kinds |
+| `no-freshness-check` | 1 min, partitions | 266 `STALE_REPLICA_READ` |
+| `acknowledge-before-another-site` | 1 min, partitions | 25 `LOST_WRITE`, 24 `ISOLATED_WRITE`, and two other kinds |
+| `read-past-in-doubt-row` | 1 min, lagged and killed routers | 75 `FRACTURED_READ`, and four other kinds |
+| `deposed-primary-reads` | 1 min, partitions and paused primaries | **Nothing** |
+| `abort-on-missing-record` | 2 min, pauses and partitions | **Nothing** |
+| `unverified-copy-votes` | 2 min, partitions and restored disks | **Nothing** |
+
+The last three need a fault within a window of milliseconds, which a few faults a minute do not hit. For such bugs the evidence
+is the simulator's, not `verify`'s.

@@ -1,6 +1,8 @@
 package io.cellgate.cli.command;
 
+import io.cellgate.cli.CommandException;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -23,6 +25,9 @@ final class VerifyCheckCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    if (!Files.isRegularFile(historyFile)) {
+      throw new CommandException(historyFile + " is not a file");
+    }
     VerifyLimits.checkHistory(historyFile, limits.createLimits(), spec.commandLine().getOut());
     return 0;
   }

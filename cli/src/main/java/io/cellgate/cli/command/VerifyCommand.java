@@ -6,7 +6,6 @@ import io.cellgate.cli.ClusterLocator;
 import io.cellgate.cli.CommandException;
 import io.cellgate.cli.admin.ClusterAdmin;
 import io.cellgate.cli.config.ClusterConfig;
-import io.cellgate.cli.config.Durations;
 import io.cellgate.cli.local.ProcessLauncher;
 import io.cellgate.cli.local.ShutdownGuard;
 import io.cellgate.cli.verify.FaultKind;
@@ -127,7 +126,7 @@ final class VerifyCommand implements Callable<Integer> {
       activities.add(new RandomFaults(config, admin, kinds, runSeed, progress));
     }
     progress.println(
-        "Recording %s with seed %s to %s".formatted(Durations.format(duration), runSeed, file));
+        "Recording %s s with seed %s to %s".formatted(duration.toSeconds(), runSeed, file));
     verification.recordHistory(file, activities);
     VerifyLimits.checkHistory(file, limits, spec.commandLine().getOut());
     verification.dropDatabase();

@@ -24,7 +24,7 @@ public record RepeatedExports(ClusterConfig config) implements Recording.Activit
   /** The rate makes an export last about this long, so that faults strike in the middle of it. */
   private static final int EXPORT_SECONDS = 10;
 
-  private static final int STORED_BYTES_PER_LIST = 2100;
+  private static final int STORED_BYTES_PER_LIST = 6100;
   private static final long MIN_BYTES_PER_SECOND = 10_000;
   private static final Duration PAUSE = Duration.ofSeconds(2);
   private static final ExportDefinition.Table TABLE =
