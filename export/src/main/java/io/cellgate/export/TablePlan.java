@@ -33,7 +33,7 @@ record TablePlan(ExportProgram program) {
             .truncatedTo(ChronoUnit.MICROS);
     return job.definition().tables().stream()
         .map(table ->
-            create(table, catalog.getTable(new TableName(database, table.name()), null), now))
+            createPlan(table, catalog.getTable(new TableName(database, table.name()), null), now))
         .toList();
   }
 
@@ -45,7 +45,7 @@ record TablePlan(ExportProgram program) {
     return program.columns().stream().map(program.table().columns()::get).toList();
   }
 
-  private static TablePlan create(
+  private static TablePlan createPlan(
       ExportDefinition.Table selection, TableDefinition table, LocalDateTime now) {
     List<Integer> columns =
         selection.columns().isEmpty()

@@ -121,7 +121,7 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
     if (!remaining.isPositive()) {
       close();
     } else if (!isClosed) {
-      idleCheck = schedule(remaining, () -> setIdleTimeout(timeout));
+      idleCheck = scheduleTask(remaining, () -> setIdleTimeout(timeout));
     }
   }
 
@@ -328,10 +328,10 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
   }
 
   private Cancellable scheduleClose(Duration delay) {
-    return schedule(delay, this::close);
+    return scheduleTask(delay, this::close);
   }
 
-  private Cancellable schedule(Duration delay, Runnable action) {
+  private Cancellable scheduleTask(Duration delay, Runnable action) {
     Future<?> task = channel.eventLoop().schedule(action, delay.toNanos(), TimeUnit.NANOSECONDS);
     return () -> task.cancel(false);
   }

@@ -60,7 +60,7 @@ final class PacketWriter {
 
   void flush() {
     if (buffer != null) {
-      send(takeBuffer(buffer.writerIndex(completeLength)));
+      sendBuffer(takeBuffer(buffer.writerIndex(completeLength)));
     }
   }
 
@@ -79,12 +79,12 @@ final class PacketWriter {
 
   private void sendSplitPayload(ByteBuf output, int payloadLength) {
     int previousLength = completeLength;
-    send(takeBuffer(output).readRetainedSlice(previousLength));
+    sendBuffer(takeBuffer(output).readRetainedSlice(previousLength));
     output.skipBytes(HEADER_LENGTH);
     for (int remaining = payloadLength; remaining >= 0; remaining -= MAX_PACKET_LENGTH) {
       int length = Math.min(remaining, MAX_PACKET_LENGTH);
-      send(channel.alloc().ioBuffer(HEADER_LENGTH).writeIntLE(createHeader(length)));
-      send(output.readRetainedSlice(length));
+      sendBuffer(channel.alloc().ioBuffer(HEADER_LENGTH).writeIntLE(createHeader(length)));
+      sendBuffer(output.readRetainedSlice(length));
     }
     output.release();
   }
@@ -95,7 +95,7 @@ final class PacketWriter {
 
   // A failed write reaches the connection's exception handler through the void promise.
   @SuppressWarnings("FutureReturnValueIgnored")
-  private void send(ByteBuf output) {
+  private void sendBuffer(ByteBuf output) {
     channel.writeAndFlush(output, channel.voidPromise());
   }
 }

@@ -24,12 +24,12 @@ class PreparedStatementTest {
 
   @Test
   void parametersOfEachTypeAreDecoded() {
-    prepare(8);
+    prepareStatement(8);
     String types = "0100 0880 0500 f600 0c00 0b00 fd00 0300";
     String values =
         "ff ffffffffffffffff 000000000000f83f 04312e3530"
             + "0be80702 1d173b3a 01000000 08 01 02000000 030405 02c3a9";
-    assertThat(execute("80 01" + types + values))
+    assertThat(executeStatement("80 01" + types + values))
         .containsExactly(
             -1L,
             new BigDecimal("18446744073709551615"),
@@ -43,39 +43,39 @@ class PreparedStatementTest {
 
   @Test
   void typesAreRememberedBetweenExecutions() {
-    prepare(1);
-    execute("00 01 0200 0100");
-    assertThat(execute("00 00 feff")).containsExactly(-2L);
+    prepareStatement(1);
+    executeStatement("00 01 0200 0100");
+    assertThat(executeStatement("00 00 feff")).containsExactly(-2L);
   }
 
   @Test
   void stringThatIsNotUtf8StaysBytes() {
-    prepare(1);
-    assertThat((byte[]) execute("00 01 fe00 02ff00")[0]).containsExactly(0xFF, 0);
+    prepareStatement(1);
+    assertThat((byte[]) executeStatement("00 01 fe00 02ff00")[0]).containsExactly(0xFF, 0);
   }
 
   @Test
   void longDataIsJoinedAndUsedOnce() {
-    prepare(1);
+    prepareStatement(1);
     client.sendCommand(LONG_DATA, FIRST_ID + "0000 61");
     client.sendCommand(LONG_DATA, FIRST_ID + "0000 62");
     assertThat(client.hasOutput()).isFalse();
-    assertThat(execute("00 01 fd00")).containsExactly("ab");
-    assertThat(execute("00 00 0163")).containsExactly("c");
+    assertThat(executeStatement("00 01 fd00")).containsExactly("ab");
+    assertThat(executeStatement("00 00 0163")).containsExactly("c");
   }
 
   @Test
   void resetDiscardsLongData() {
-    prepare(1);
+    prepareStatement(1);
     client.sendCommand(LONG_DATA, FIRST_ID + "0000 61");
     client.sendCommand(RESET, FIRST_ID);
     assertThat(client.readPayload()).startsWith(0);
-    assertThat(execute("00 01 fd00 0162")).containsExactly("b");
+    assertThat(executeStatement("00 01 fd00 0162")).containsExactly("b");
   }
 
   @Test
   void longDataErrorIsReportedByNextExecution() {
-    prepare(1);
+    prepareStatement(1);
     client.sendCommand(LONG_DATA, FIRST_ID + "0500 61");
     client.sendCommand(EXECUTE, EXECUTE_FIRST + "01 00");
     assertThat(client.readErrorCode()).isEqualTo(1210);
@@ -84,25 +84,25 @@ class PreparedStatementTest {
   @Test
   void statementCountIsLimitedUntilOneIsClosed() {
     for (int index = 0; index < WireClient.MAX_STATEMENTS; index++) {
-      prepare(0);
+      prepareStatement(0);
     }
     client.sendCommand(PREPARE, "");
     assertThat(client.readErrorCode()).isEqualTo(1461);
     client.sendCommand(CLOSE, FIRST_ID);
-    prepare(0);
+    prepareStatement(0);
     client.sendCommand(EXECUTE, EXECUTE_FIRST);
     assertThat(client.readErrorCode()).isEqualTo(1243);
   }
 
   @Test
   void truncatedExecutionClosesConnection() {
-    prepare(1);
+    prepareStatement(1);
     client.sendCommand(EXECUTE, EXECUTE_FIRST + "00 01 0800 0102");
     assertThat(client.readErrorCode()).isEqualTo(1835);
     assertThat(client.channel.isOpen()).isFalse();
   }
 
-  private void prepare(int parameterCount) {
+  private void prepareStatement(int parameterCount) {
     client.sendCommand(PREPARE, new byte[parameterCount]);
     assertThat(client.readPayload()).startsWith(0);
     for (int index = 0; index < parameterCount; index++) {
@@ -110,7 +110,7 @@ class PreparedStatementTest {
     }
   }
 
-  private Object[] execute(String parameterBlock) {
+  private Object[] executeStatement(String parameterBlock) {
     client.sendCommand(EXECUTE, EXECUTE_FIRST + parameterBlock);
     assertThat(client.readPayload()).startsWith(0);
     return client.handler.lastParameters;

@@ -58,7 +58,7 @@ final class CopyReporter {
     }
     long delayNanos = lastReportNanoTime + MIN_INTERVAL_NANOS - context.loop().nanoTime();
     if (delayNanos <= 0) {
-      report();
+      sendReport();
       return;
     }
     scheduled = true;
@@ -68,17 +68,17 @@ final class CopyReporter {
             delayNanos,
             () -> {
               scheduled = false;
-              report();
+              sendReport();
             });
   }
 
   void reportIfSilent() {
     if (context.loop().nanoTime() - lastReportNanoTime >= MAX_INTERVAL_NANOS) {
-      report();
+      sendReport();
     }
   }
 
-  private void report() {
+  private void sendReport() {
     lastReportNanoTime = context.loop().nanoTime();
     ShardState state = context.state();
     CopyReport report =

@@ -77,7 +77,7 @@ public final class RaftLog implements ReplicatedLog {
         new SegmentedLog(
             environment.disk(), identity, options.segmentBytes(), loop.getRandom().nextLong());
     log = new EntryLog(segments, options, stored, createCluster);
-    writer = new LogWriter(loop, log, segments, environment.counters(), this::poll);
+    writer = new LogWriter(loop, log, segments, environment.counters(), this::pollConsensus);
     mirror = new Mirror(environment.mirror(), identity, log);
     links = new PeerLinks(environment, this::onMessage);
     copy =
@@ -121,12 +121,12 @@ public final class RaftLog implements ReplicatedLog {
       pollRequested = true;
       loop.execute(() -> {
         pollRequested = false;
-        poll();
+        pollConsensus();
       });
     }
   }
 
-  private void poll() {
+  private void pollConsensus() {
     // Votes, acknowledgements and commits happen only within a poll, so the mirror precedes them.
     updateMirror();
     long deadline = consensus.poll();

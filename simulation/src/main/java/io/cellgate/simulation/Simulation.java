@@ -44,10 +44,6 @@ public final class Simulation {
     this.history = new History(scheduler, cluster.getDurabilityCheck()::check);
   }
 
-  public Scheduler getScheduler() {
-    return scheduler;
-  }
-
   public SimulatedCluster getCluster() {
     return cluster;
   }

@@ -212,7 +212,7 @@ final class RocksDatabase {
 
   void release() {
     if (referenceCount.decrementAndGet() == 0) {
-      disposalExecutor.execute(this::dispose);
+      disposalExecutor.execute(this::closeDatabase);
     }
   }
 
@@ -222,7 +222,7 @@ final class RocksDatabase {
     release();
   }
 
-  private void dispose() {
+  private void closeDatabase() {
     database.close();
     blockingWrite.close();
     nonBlockingWrite.close();

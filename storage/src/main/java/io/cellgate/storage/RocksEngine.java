@@ -255,10 +255,10 @@ public final class RocksEngine implements Engine {
     public void abort() {
       aborted = true;
       handles.removeHandle(this);
-      disposalExecutor.execute(this::discard);
+      disposalExecutor.execute(this::discardGeneration);
     }
 
-    private synchronized void discard() {
+    private synchronized void discardGeneration() {
       if (database != null && mayBeActive) {
         database.release();
       } else if (database != null) {

@@ -31,7 +31,7 @@ final class RocksEngineTest extends EngineContract {
     put("a", "1");
     engine.flush();
     put("b", "2");
-    reopen();
+    reopenEngine();
     assertThat(readAll(engine)).containsExactly("61=31");
   }
 
@@ -40,7 +40,7 @@ final class RocksEngineTest extends EngineContract {
     put("a", "1");
     engine.flush();
     Files.createFile(Files.createDirectory(root.resolve("generation-1")).resolve("000009.sst"));
-    reopen();
+    reopenEngine();
     assertThat(readAll(engine)).containsExactly("61=31");
     assertThat(root.resolve("generation-1")).doesNotExist();
   }
@@ -51,7 +51,7 @@ final class RocksEngineTest extends EngineContract {
     engine.flush();
     // The abort only releases the file lock, as the end of the process would.
     persistImport("b", "2").abort();
-    reopen();
+    reopenEngine();
     assertThat(readAll(engine)).containsExactly("62=32");
     assertThat(root.resolve("generation-0")).doesNotExist();
   }
@@ -80,7 +80,7 @@ final class RocksEngineTest extends EngineContract {
     var _ = engine.createCheckpoint();
     put("b", "3");
     engine.flush();
-    reopen();
+    reopenEngine();
 
     assertThat(engine.getStoredCheckpoints()).hasSize(1);
     Checkpoint checkpoint = engine.getStoredCheckpoints().getFirst();
@@ -174,7 +174,7 @@ final class RocksEngineTest extends EngineContract {
         .hasMessageContaining("LOCK");
   }
 
-  private void reopen() {
+  private void reopenEngine() {
     engine.close();
     engine = openEngine();
   }

@@ -33,10 +33,10 @@ final class DemoExport {
     return new DemoExport(
             CsvExports.exportLines(
                 config, database, TABLES, ExportOptions.DEFAULT.bytesPerSecond()))
-        .reconcile();
+        .reconcileOrders();
   }
 
-  private String reconcile() {
+  private String reconcileOrders() {
     long paidCents = sumLastColumn("payments");
     long refundedCents = sumLastColumn("refunds");
     long balanceCents = sumLastColumn("seller_balances");

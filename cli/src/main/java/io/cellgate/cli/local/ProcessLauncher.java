@@ -98,12 +98,6 @@ public final class ProcessLauncher {
     sendSignal("CONT", ids);
   }
 
-  /** Stops all processes, ends injected faults and releases shared memory. The data stays. */
-  public void stopCluster() {
-    stopProcesses(config.getProcessIds());
-    releaseResources(config.getProcessIds());
-  }
-
   /** Deletes the vote mirrors of the stopped {@code ids}, and the faults if nothing runs here. */
   public void releaseResources(Collection<String> ids) {
     ids.forEach(id -> new DataDirectory(config, id).deleteMirror());

@@ -21,7 +21,7 @@ import java.util.stream.LongStream;
 
 /** Exports the lists again and again, and records each export as one read of all of them. */
 public record RepeatedExports(ClusterConfig config) implements Recording.Activity {
-  /** The rate makes an export last about this long, so that faults strike in the middle of it. */
+  /** The rate makes an export last about this long, so that faults occur in the middle of it. */
   private static final int EXPORT_SECONDS = 10;
 
   private static final int STORED_BYTES_PER_LIST = 6100;

@@ -51,18 +51,18 @@ enum ExternalProgram {
   Result tryRun(List<String> arguments, byte[] input) throws IOException, InterruptedException {
     assumeTrue(
         System.getenv("CI") != null || isInstalled(), this + " is not installed; run .ci/install");
-    return execute(arguments, input, TestCluster.getShared().getPassword());
+    return runProcess(arguments, input, TestCluster.getShared().getPassword());
   }
 
   private boolean isInstalled() throws InterruptedException {
     try {
-      return execute(probeArguments.lines().toList(), new byte[0], "").exitCode() == 0;
+      return runProcess(probeArguments.lines().toList(), new byte[0], "").exitCode() == 0;
     } catch (IOException e) {
       return false;
     }
   }
 
-  private Result execute(List<String> arguments, byte[] input, String password)
+  private Result runProcess(List<String> arguments, byte[] input, String password)
       throws IOException, InterruptedException {
     Path directory = Files.createTempDirectory(Path.of("target"), "client-");
     Path outputFile = directory.resolve("output");

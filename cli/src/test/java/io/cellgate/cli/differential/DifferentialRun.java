@@ -46,22 +46,22 @@ final class DifferentialRun {
 
   private Report runStatements(int targetCount) {
     String database = "differential_" + seed;
-    define(
+    defineSchema(
         new ExpressionGenerator(random, List.of()).expand("SET NAMES utf8mb4 COLLATE {collation}"));
-    define("CREATE DATABASE " + database);
-    define("USE " + database);
+    defineSchema("CREATE DATABASE " + database);
+    defineSchema("USE " + database);
     List<Table> tables = createTables();
     QueryGenerator queries = new QueryGenerator(random, tables);
     boolean tablesAgree = true;
     while (statementCount < targetCount && tablesAgree) {
       if (random.nextInt(5) > 0) {
-        compare(queries.generateQuery());
+        compareOutcomes(queries.generateQuery());
       } else {
         Table table = tables.get(random.nextInt(tables.size()));
         tablesAgree = compareWrite(table, new WriteGenerator(random, table).generateWrite());
       }
     }
-    define("DROP DATABASE " + database);
+    defineSchema("DROP DATABASE " + database);
     return new Report(statementCount, errorCount, refusedCount, mismatches);
   }
 
@@ -70,7 +70,7 @@ final class DifferentialRun {
     List<Table> tables = schema.generateTables();
     for (Table table : tables) {
       definitions.add(schema.generateCreateTable(table));
-      define(definitions.getLast());
+      defineSchema(definitions.getLast());
       compareWrite(table, new WriteGenerator(random, table).generateInsert("REPLACE", 30));
       // MariaDB scans instead, so that it checks cellgate's index access by another method.
       for (int indexNumber = 0; indexNumber < 3; indexNumber++) {
@@ -83,7 +83,7 @@ final class DifferentialRun {
 
   /** Returns whether {@code table} still has the same rows on both servers. */
   private boolean compareWrite(Table table, String sql) {
-    compare(new GeneratedStatement(sql, Kind.WRITE));
+    compareOutcomes(new GeneratedStatement(sql, Kind.WRITE));
     String select = "SELECT * FROM " + table.name();
     return checkAgreement(
         "table contents after " + sql,
@@ -91,7 +91,7 @@ final class DifferentialRun {
         Outcome.execute(mariaDb, select, Kind.UNORDERED_ROWS, false));
   }
 
-  private void compare(GeneratedStatement statement) {
+  private void compareOutcomes(GeneratedStatement statement) {
     statementCount++;
     boolean prepared = random.nextInt(4) == 0;
     Outcome actual = Outcome.execute(cellgate, statement.sql(), statement.kind(), prepared);
@@ -100,7 +100,7 @@ final class DifferentialRun {
       return;
     }
     Outcome expected =
-        Outcome.execute(mariaDb, translate(statement.sql()), statement.kind(), prepared);
+        Outcome.execute(mariaDb, translateStatement(statement.sql()), statement.kind(), prepared);
     if (checkAgreement((prepared ? "prepared " : "") + statement.sql(), actual, expected)
         && actual.errorCode() != 0) {
       errorCount++;
@@ -121,9 +121,9 @@ final class DifferentialRun {
     return actual.agreesWith(expected);
   }
 
-  private void define(String sql) {
+  private void defineSchema(String sql) {
     requireSuccess(cellgate, sql);
-    requireSuccess(mariaDb, translate(sql));
+    requireSuccess(mariaDb, translateStatement(sql));
   }
 
   private static void requireSuccess(Connection connection, String sql) {
@@ -135,7 +135,7 @@ final class DifferentialRun {
    * -0.5 finds k = -1), so a neutral XOR makes it evaluate conditions row by row. COALESCE keeps
    * MIN and MAX off indexes too, which order an ENUM by member index instead of as a string.
    */
-  private static String translate(String sql) {
+  private static String translateStatement(String sql) {
     return sql.replaceAll(" WHERE | OR | ON (?=a\\.)", "$0 0 XOR ")
         .replaceAll("(MIN|MAX)\\(([\\w.]+)\\)", "$1(COALESCE($2))")
         .replace("utf8mb4_0900_ai_ci", MariaDbServer.DEFAULT_COLLATION)

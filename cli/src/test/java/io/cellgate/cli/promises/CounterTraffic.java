@@ -46,11 +46,13 @@ final class CounterTraffic implements AutoCloseable {
     this.sites = table.cluster().getConfig().getTopology().getSites();
     for (int i = 0; i < CounterTable.GROUP_COUNT; i++) {
       int group = i;
-      repeatStep(() -> table.connect(getSite(group)), connection -> write(connection, group));
+      repeatStep(
+          () -> table.connect(getSite(group)), connection -> writeCounters(connection, group));
     }
     for (String site : sites) {
-      repeatStep(() -> table.connect(site), connection -> read(connection, false));
-      repeatStep(() -> table.connectToPrimaries(site), connection -> read(connection, true));
+      repeatStep(() -> table.connect(site), connection -> readCounters(connection, false));
+      repeatStep(
+          () -> table.connectToPrimaries(site), connection -> readCounters(connection, true));
     }
   }
 
@@ -101,7 +103,7 @@ final class CounterTraffic implements AutoCloseable {
     }
   }
 
-  private void write(Connection connection, int group) throws SQLException {
+  private void writeCounters(Connection connection, int group) throws SQLException {
     possibleCounts.incrementAndGet(group);
     try {
       CounterTable.incrementGroup(connection, group);
@@ -114,7 +116,7 @@ final class CounterTraffic implements AutoCloseable {
     acknowledgedCounts.incrementAndGet(group);
   }
 
-  private void read(Connection connection, boolean onPrimaries)
+  private void readCounters(Connection connection, boolean onPrimaries)
       throws SQLException, InterruptedException {
     checkGroup(
         connection, ThreadLocalRandom.current().nextInt(CounterTable.GROUP_COUNT), onPrimaries);

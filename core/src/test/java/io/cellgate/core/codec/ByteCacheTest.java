@@ -22,15 +22,15 @@ class ByteCacheTest {
         cache.clear();
         latestValues.clear();
       } else if (action < 500) {
-        cache.remove(encode(key));
+        cache.remove(encodeKey(key));
         latestValues.remove(key);
       } else if (action < 4000) {
         byte[] value = new byte[action < 520 ? 4000 : random.nextInt(60)];
         random.nextBytes(value);
-        cache.put(encode(key), value);
+        cache.put(encodeKey(key), value);
         latestValues.put(key, value);
       } else {
-        ByteReader found = cache.find(encode(key));
+        ByteReader found = cache.find(encodeKey(key));
         if (found != null) {
           assertThat(found.readRaw(found.getRemaining())).isEqualTo(latestValues.get(key));
           hitCount++;
@@ -43,12 +43,13 @@ class ByteCacheTest {
   @Test
   void keepsNearlyAllRecordsThatFit() {
     ByteCache cache = new ByteCache(8 << 20);
-    IntStream.range(0, 100_000).forEach(key -> cache.put(encode(key), new byte[40]));
-    assertThat(IntStream.range(0, 100_000).filter(key -> cache.find(encode(key)) != null).count())
+    IntStream.range(0, 100_000).forEach(key -> cache.put(encodeKey(key), new byte[40]));
+    assertThat(
+            IntStream.range(0, 100_000).filter(key -> cache.find(encodeKey(key)) != null).count())
         .isGreaterThan(98_000);
   }
 
-  private static byte[] encode(int key) {
+  private static byte[] encodeKey(int key) {
     return new ByteWriter().writeInt(key).toByteArray();
   }
 }

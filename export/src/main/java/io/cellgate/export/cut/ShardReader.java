@@ -66,7 +66,7 @@ public final class ShardReader {
 
     private PendingPage(ShardRequest work) {
       this.work = work;
-      this.firstReply = send(work, policy.yields());
+      this.firstReply = sendRequest(work, policy.yields());
     }
 
     /** Waits for the page, and tries the holders in turn if the first one fails. */
@@ -82,7 +82,7 @@ public final class ShardReader {
         if (attemptCount % holders.size() == 0) {
           Thread.sleep(RETRY_DELAY);
         }
-        reply = send(work, policy.yields() && elapsedNanos < MAX_YIELD_NANOS).join();
+        reply = sendRequest(work, policy.yields() && elapsedNanos < MAX_YIELD_NANOS).join();
       }
       return ((Reply.Rows) reply).page();
     }
@@ -119,7 +119,7 @@ public final class ShardReader {
     return requireNonNull(result.get());
   }
 
-  private CompletableFuture<Reply> send(ShardRequest work, boolean yields) {
+  private CompletableFuture<Reply> sendRequest(ShardRequest work, boolean yields) {
     return client.call(holders.get(holderIndex), new Request.ScanFrozen(frozenId, yields, work));
   }
 

@@ -58,24 +58,25 @@ final class BatchRun {
     transaction.running = this;
     transaction.discardReadsFrom(request.batch());
     transaction.discardWritesFrom(Math.min(request.batch(), request.firstDiscardedBatch()));
-    run();
+    runBatch();
   }
 
   /** Stops waiting and answers with {@code reply}. */
   void finish(Reply reply) {
-    stop();
+    stopBatch();
     call.reply(reply);
   }
 
-  private void stop() {
+  private void stopBatch() {
     stopWaiting();
     transaction.running = null;
   }
 
-  private void run() {
+  private void runBatch() {
     stopWaiting();
     if (!call.connection().isWritable()) {
-      poll(ClusterError.OVERLOADED, "has more replies for this router than the network carries");
+      scheduleRetry(
+          ClusterError.OVERLOADED, "has more replies for this router than the network carries");
       return;
     }
     try {
@@ -99,7 +100,8 @@ final class BatchRun {
                       Math.min(FIRST_PROBE_DELAY_NANOS, getRemainingNanos()), this::checkLockWait);
         }
         case Suspension.OnMemory _ ->
-            poll(ClusterError.OVERLOADED, "is receiving more writes than its memory holds");
+            scheduleRetry(
+                ClusterError.OVERLOADED, "is receiving more writes than its memory holds");
       }
     }
   }
@@ -137,17 +139,17 @@ final class BatchRun {
     if (view.getRequiredSnapshot() > snapshot) {
       return advanceSnapshot(view.getRequiredSnapshot());
     }
-    complete(view, result);
+    completeBatch(view, result);
     return false;
   }
 
-  private void complete(TransactionView view, Reply result) {
+  private void completeBatch(TransactionView view, Reply result) {
     TransactionId commitId = request.commitId();
     if (result instanceof Reply.Rows(Page page, _)) {
       view.keepWrites(request.batch());
       if (commitId != null && page.continuation() == null && transaction.hasWrites()) {
         // The entry's own commit proves that this copy was still primary.
-        stop();
+        stopBatch();
         term.commit(call, transaction, commitId, List.of(context.spec().shard()), page.output());
         return;
       }
@@ -158,8 +160,8 @@ final class BatchRun {
       return;
     }
     view.keepReads(request.batch());
-    stop();
-    Reply reply = describe(result);
+    stopBatch();
+    Reply reply = createReply(result);
     if (commitId != null
         && result instanceof Reply.Rows(Page page, _)
         && page.continuation() == null) {
@@ -176,7 +178,7 @@ final class BatchRun {
     if (request.mayAdvance()) {
       snapshot = position;
     } else {
-      finish(describe(new Reply.TooOld(position)));
+      finish(createReply(new Reply.TooOld(position)));
     }
     return request.mayAdvance();
   }
@@ -200,7 +202,7 @@ final class BatchRun {
     return true;
   }
 
-  private Reply describe(Reply result) {
+  private Reply createReply(Reply result) {
     return new Reply.Executed(
         result,
         transaction.snapshot,
@@ -239,19 +241,19 @@ final class BatchRun {
 
   private void failLockWait() {
     finish(
-        describe(
+        createReply(
             new Reply.Failed(
                 ClusterError.LOCK_WAIT_TIMEOUT,
                 "Lock wait timeout exceeded; try restarting transaction")));
   }
 
   private void pollForQuorum() {
-    poll(ClusterError.NO_PRIMARY, "has no primary with a quorum");
+    scheduleRetry(ClusterError.NO_PRIMARY, "has no primary with a quorum");
   }
 
-  private void poll(ClusterError timeoutError, String cause) {
+  private void scheduleRetry(ClusterError timeoutError, String cause) {
     if (getRemainingNanos() > 0) {
-      timer = context.loop().schedule(POLL_INTERVAL_NANOS, this::run);
+      timer = context.loop().schedule(POLL_INTERVAL_NANOS, this::runBatch);
     } else {
       term.abort(
           transaction,
@@ -268,7 +270,7 @@ final class BatchRun {
         .loop()
         .execute(() -> {
           if (equals(transaction.running)) {
-            run();
+            runBatch();
           }
         });
   }

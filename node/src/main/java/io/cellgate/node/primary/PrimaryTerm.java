@@ -43,12 +43,12 @@ public final class PrimaryTerm {
 
   public void handle(Call call, Request.ForPrimary request) {
     switch (request) {
-      case Request.Execute execute -> execute(call, execute);
+      case Request.Execute execute -> executeBatch(call, execute);
       case Request.Commit commit -> commit(call, commit);
       case Request.Resolve resolve -> commits.resolve(resolve.commitId(), resolve.commitPosition());
       case Request.Inquire inquire -> commits.inquire(call, inquire);
       case Request.Rollback rollback -> {
-        OpenTransaction transaction = find(call, rollback.owner());
+        OpenTransaction transaction = findTransaction(call, rollback.owner());
         if (transaction != null) {
           abort(
               transaction,
@@ -56,7 +56,7 @@ public final class PrimaryTerm {
         }
       }
       case Request.DeadlockProbe probe -> {
-        OpenTransaction holder = find(call, probe.holder());
+        OpenTransaction holder = findTransaction(call, probe.holder());
         if (holder != null && holder.running != null) {
           holder.running.sendProbe(probe.initiator(), probe.hopCount());
         }
@@ -64,8 +64,8 @@ public final class PrimaryTerm {
     }
   }
 
-  private void execute(Call call, Request.Execute request) {
-    OpenTransaction transaction = find(call, request.owner());
+  private void executeBatch(Call call, Request.Execute request) {
+    OpenTransaction transaction = findTransaction(call, request.owner());
     if (transaction == null) {
       if (!request.opens()) {
         failAsLost(call);
@@ -97,7 +97,7 @@ public final class PrimaryTerm {
   }
 
   private void commit(Call call, Request.Commit request) {
-    OpenTransaction transaction = find(call, request.owner());
+    OpenTransaction transaction = findTransaction(call, request.owner());
     if (transaction != null) {
       transaction.discardWritesFrom(request.firstDiscardedBatch());
       commit(call, transaction, request.commitId(), request.participants(), new byte[0]);
@@ -114,7 +114,7 @@ public final class PrimaryTerm {
       TransactionId commitId,
       List<Integer> participants,
       byte[] output) {
-    remove(transaction);
+    removeTransaction(transaction);
     commits.commit(call, transaction, commitId, participants, output);
   }
 
@@ -127,7 +127,7 @@ public final class PrimaryTerm {
   }
 
   void close(OpenTransaction transaction) {
-    remove(transaction);
+    removeTransaction(transaction);
     locks.releaseAll(transaction.owner);
   }
 
@@ -202,11 +202,11 @@ public final class PrimaryTerm {
         .forEach(transaction -> abort(transaction, reply));
   }
 
-  private @Nullable OpenTransaction find(Call call, TransactionId owner) {
+  private @Nullable OpenTransaction findTransaction(Call call, TransactionId owner) {
     return transactions.get(new TransactionKey(call.connection(), owner));
   }
 
-  private void remove(OpenTransaction transaction) {
+  private void removeTransaction(OpenTransaction transaction) {
     transactions.remove(new TransactionKey(transaction.connection, transaction.owner.id));
   }
 

@@ -128,18 +128,18 @@ final class TransactionView implements ShardView {
   @Override
   public byte @Nullable [] getForUpdate(byte[] key) {
     hasReadLockedRow = true;
-    Write newest = lock(key);
+    Write newest = lockKey(key);
     return newest == null ? versions.get(key, Long.MAX_VALUE) : newest.value();
   }
 
   @Override
   public void put(byte[] key, byte[] value) {
-    write(new Write(key, value));
+    addWrite(new Write(key, value));
   }
 
   @Override
   public void delete(byte[] key) {
-    write(new Write(key, null));
+    addWrite(new Write(key, null));
   }
 
   @Override
@@ -147,19 +147,19 @@ final class TransactionView implements ShardView {
     discardedRanges.add(range);
   }
 
-  private void write(Write write) {
+  private void addWrite(Write write) {
     writeBytes += write.getMemoryBytes();
     long transactionBytes = transaction.getMemoryBytes() + writeBytes;
     long usedBytes = versions.getMemoryBytes() + commits.getUnappliedBytes();
     if (usedBytes > context.limits().historyBytes() * (transactionBytes > BULK_BYTES ? 1 : 2)) {
       throw new Suspension.OnMemory();
     }
-    lock(write.key());
+    lockKey(write.key());
     writes.put(write.key(), write);
   }
 
   /** Locks {@code key} and returns its newest write, or null if only the engine has it. */
-  private @Nullable Write lock(byte[] key) {
+  private @Nullable Write lockKey(byte[] key) {
     if (transaction.getMemoryBytes() + writeBytes > context.limits().maxTransactionBytes()) {
       throw ClusterError.TRANSACTION_TOO_LARGE.toException(
           "The transaction's writes and locks on shard %d exceed %d bytes; split it"

@@ -38,8 +38,9 @@ public final class FrozenReads {
 
   public void handle(Call call, Request.ForFrozenCut request, boolean primary) {
     switch (request) {
-      case Request.ReadFrozen read -> reads.getQueue().submit(call, true, () -> read(call, read));
-      case Request.ScanFrozen scan -> scan(call, scan, primary);
+      case Request.ReadFrozen read ->
+          reads.getQueue().submit(call, true, () -> readPage(call, read));
+      case Request.ScanFrozen scan -> scanPage(call, scan, primary);
       case Request.MeasureFrozen measure ->
           readCheckpoint(
               call,
@@ -51,7 +52,7 @@ public final class FrozenReads {
     }
   }
 
-  private void read(Call call, Request.ReadFrozen request) {
+  private void readPage(Call call, Request.ReadFrozen request) {
     HeldCut cut = cuts.findOrFail(request.frozenId(), call);
     if (cut != null) {
       try {
@@ -62,7 +63,7 @@ public final class FrozenReads {
     }
   }
 
-  private void scan(Call call, Request.ScanFrozen request, boolean primary) {
+  private void scanPage(Call call, Request.ScanFrozen request, boolean primary) {
     if (primary) {
       call.fail(
           ClusterError.NOT_FRESH,

@@ -89,7 +89,7 @@ public final class ReadService {
   }
 
   public void submit(Call call, Request.Pinned request) {
-    enqueue(new PendingRead(call, request, context.loop().nanoTime(), ++lastSequence));
+    enqueueRead(new PendingRead(call, request, context.loop().nanoTime(), ++lastSequence));
   }
 
   /** Returns whether this copy is verified and holds a proof that is within the 5 s bound. */
@@ -103,7 +103,7 @@ public final class ReadService {
   /** Resumes the requests that waited for the closed position or for a newer proof. */
   public void onProgress() {
     while (!waiting.isEmpty() && waiting.first().awaitedPosition <= state.getClosedPosition()) {
-      enqueue(waiting.removeFirst());
+      enqueueRead(waiting.removeFirst());
     }
   }
 
@@ -116,7 +116,7 @@ public final class ReadService {
       if (!readable || now - read.arrivalNanoTime >= read.request.pin().waitNanos()) {
         reads.remove();
         read.intentWait.cancel();
-        refuse(
+        refuseRead(
             read,
             read.awaitedPosition == Long.MAX_VALUE
                 ? "holds a row of the read in an undecided transaction"
@@ -133,41 +133,41 @@ public final class ReadService {
     return queue;
   }
 
-  private void enqueue(PendingRead read) {
+  private void enqueueRead(PendingRead read) {
     boolean laterPage =
         read.request instanceof Request.Read(Pin _, ShardRequest work)
             && work.continuation() != null;
-    queue.submit(read.call, laterPage, () -> serve(read));
+    queue.submit(read.call, laterPage, () -> serveRead(read));
   }
 
-  private void serve(PendingRead read) {
+  private void serveRead(PendingRead read) {
     long position = read.request.pin().position();
     if (!isReadable()) {
-      refuse(read, "has not proved within 5 s that it is current");
+      refuseRead(read, "has not proved within 5 s that it is current");
       return;
     }
     long requiredPosition = findRequiredPosition(read);
     if (position > state.getClosedPosition()) {
       context.log().requestClosure(position);
-      park(read, position);
+      suspendRead(read, position);
     } else if (requiredPosition == FreshnessProofs.NO_PROOF) {
       context.log().requestEntry();
-      park(read, state.getClosedPosition() + 1);
+      suspendRead(read, state.getClosedPosition() + 1);
     } else if (position < requiredPosition) {
       long suggestion =
           Math.min(state.getResolvedPosition(), requiredPosition + RETRY_HEADROOM_NANOS);
       read.call.reply(new Reply.TooOld(Math.max(requiredPosition, suggestion)));
     } else {
       try {
-        execute(read.call, read.request, requiredPosition);
+        executeRequest(read.call, read.request, requiredPosition);
       } catch (Suspension.OnIntent suspension) {
-        if (park(read, Long.MAX_VALUE)) {
+        if (suspendRead(read, Long.MAX_VALUE)) {
           read.intentWait =
               suspension
                   .getIntent()
                   .addWaiter(() -> {
                     waiting.remove(read);
-                    enqueue(read);
+                    enqueueRead(read);
                   });
         }
       }
@@ -191,7 +191,7 @@ public final class ReadService {
     return proofFloor == FreshnessProofs.NO_PROOF ? proofFloor : Math.max(proofFloor, historyFloor);
   }
 
-  private void execute(Call call, Request.Pinned request, long floor) {
+  private void executeRequest(Call call, Request.Pinned request, long floor) {
     long position = request.pin().position();
     switch (request) {
       case Request.Read read -> {
@@ -248,7 +248,7 @@ public final class ReadService {
     readsServed.increment();
   }
 
-  private boolean park(PendingRead read, long awaitedPosition) {
+  private boolean suspendRead(PendingRead read, long awaitedPosition) {
     if (waiting.size() >= context.limits().maxWaitingReads()) {
       queue.refuse(read.call);
       return false;
@@ -258,7 +258,7 @@ public final class ReadService {
     return waiting.add(read);
   }
 
-  private void refuse(PendingRead read, String cause) {
+  private void refuseRead(PendingRead read, String cause) {
     freshnessRefusals.increment();
     read.call.fail(ClusterError.NOT_FRESH, "Refused: copy " + context.spec().id() + " " + cause);
   }

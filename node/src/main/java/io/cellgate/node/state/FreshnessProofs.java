@@ -36,7 +36,7 @@ public final class FreshnessProofs {
 
   /** Records that the committed entry {@code index} was created after {@code nanoTime}. */
   public void add(long nanoTime, long index) {
-    append(unapplied, new Proof(nanoTime, index));
+    appendProof(unapplied, new Proof(nanoTime, index));
   }
 
   /** Makes the proofs up to {@code appliedIndex} usable. */
@@ -44,7 +44,7 @@ public final class FreshnessProofs {
     while (!unapplied.isEmpty() && unapplied.getFirst().index <= appliedIndex) {
       Proof proof = unapplied.removeFirst();
       proof.floor = highestWritePosition;
-      append(applied, proof);
+      appendProof(applied, proof);
     }
   }
 
@@ -86,7 +86,7 @@ public final class FreshnessProofs {
     return applied.isEmpty() ? NO_PROOF : nowNanoTime - applied.getLast().nanoTime;
   }
 
-  private static void append(Deque<Proof> proofs, Proof proof) {
+  private static void appendProof(Deque<Proof> proofs, Proof proof) {
     Proof last = proofs.pollLast();
     if (last != null
         && (proofs.isEmpty() || last.nanoTime - proofs.getLast().nanoTime >= RESOLUTION_NANOS)) {

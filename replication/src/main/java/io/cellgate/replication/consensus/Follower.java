@@ -110,7 +110,7 @@ final class Follower {
       copy.offerClosure(closure);
     }
     if (acknowledgementDue || syncedIndex > acknowledgedIndex || standing != copy.getStanding()) {
-      acknowledge(syncedIndex, now);
+      sendAcknowledgement(syncedIndex, now);
     }
     if (entryRequested
         || requestedPosition > Math.max(forwardedPosition, log.getLast().position())) {
@@ -133,7 +133,7 @@ final class Follower {
     return committed ? index : 0;
   }
 
-  private void acknowledge(long syncedIndex, long now) {
+  private void sendAcknowledgement(long syncedIndex, long now) {
     acknowledgementDue = false;
     acknowledgedIndex = syncedIndex;
     nextAcknowledgementTime = now + ACKNOWLEDGEMENT_INTERVAL_NANOS;

@@ -86,13 +86,13 @@ final class FollowerProgress {
     if (rejection.epoch() != epoch) {
       return;
     }
-    rewind(log.findLastIndex(rejection.hintTerm(), rejection.hintIndex()) + 1);
+    resetNextIndex(log.findLastIndex(rejection.hintTerm(), rejection.hintIndex()) + 1);
     if (needsSnapshot() && snapshot == null && now >= nextSnapshotTime) {
       snapshot = copy.host.sendSnapshot(index, log.getTerm());
     }
   }
 
-  private void rewind(long newNextIndex) {
+  private void resetNextIndex(long newNextIndex) {
     epoch++;
     nextIndex = newNextIndex;
     inFlight.removeAbove(0);
@@ -125,7 +125,7 @@ final class FollowerProgress {
   void sendDue(long conditionalCommitIndex, boolean throttled, long now) {
     if (snapshot != null && snapshot.isFinished()) {
       if (snapshot.isInstalled()) {
-        rewind(snapshot.getLastIndex() + 1);
+        resetNextIndex(snapshot.getLastIndex() + 1);
       }
       snapshot = null;
       nextSnapshotTime = now + SNAPSHOT_RETRY_DELAY_NANOS;

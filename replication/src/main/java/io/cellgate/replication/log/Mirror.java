@@ -43,7 +43,7 @@ public final class Mirror {
     this.log = log;
   }
 
-  /** Returns whether a recent mirror vouches for the recovered log, and otherwise deletes it. */
+  /** Returns whether a recent mirror verifies the recovered log, and otherwise deletes it. */
   public boolean verifyLog(long now) throws IOException {
     ByteReader body;
     try (DiskFile existing = disk.openFile(FILE_NAME)) {
@@ -78,22 +78,22 @@ public final class Mirror {
     identity.writeTo(body);
     mirroredEntry.writeTo(body.writeLong(now).writeVarLong(mirroredTerm));
     // The version is the checksum seed, so a mirror in another format verifies nothing.
-    write(Arrays.copyOf(Frames.encode(FORMAT_VERSION, body), MAX_FILE_BYTES));
+    writeFile(Arrays.copyOf(Frames.encode(FORMAT_VERSION, body), MAX_FILE_BYTES));
   }
 
-  private void write(byte[] bytes) {
+  private void writeFile(byte[] bytes) {
     try {
       if (file == null) {
         file = disk.openFile(FILE_NAME);
       }
       file.write(0, bytes);
     } catch (IOException error) {
-      discard(error);
+      discardFile(error);
     }
   }
 
-  /** A missing mirror only slows a restart, but an outdated one could vouch for an old disk. */
-  private void discard(IOException cause) {
+  /** A missing mirror only slows a restart, but an outdated one could verify an old disk. */
+  private void discardFile(IOException cause) {
     LOGGER.debug("Cannot write the mirror; this copy will restart unverified", cause);
     try {
       disk.deleteFile(FILE_NAME);

@@ -54,9 +54,9 @@ public final class PeerLinks {
   }
 
   public void start() {
-    environment.network().listen(Service.REPLICATION, this::accept);
+    environment.network().listen(Service.REPLICATION, this::acceptConnection);
     for (int copy = environment.getCopyIndex() + 1; copy < copyIds.size(); copy++) {
-      dial(copy, MIN_BACKOFF_NANOS);
+      connectToCopy(copy, MIN_BACKOFF_NANOS);
     }
   }
 
@@ -76,13 +76,13 @@ public final class PeerLinks {
     }
   }
 
-  private Connection.Handler accept(Connection connection) {
+  private Connection.Handler acceptConnection(Connection connection) {
     Link link = new Link(copyIds.indexOf(connection.getPeerId()), MIN_BACKOFF_NANOS);
     link.open(connection);
     return link;
   }
 
-  private void dial(int copy, long backoffNanos) {
+  private void connectToCopy(int copy, long backoffNanos) {
     Link link = new Link(copy, backoffNanos);
     link.open(environment.network().connect(copyIds.get(copy), Service.REPLICATION, link));
   }
@@ -110,14 +110,14 @@ public final class PeerLinks {
       int version = message.readVarInt();
       if (!greeted) {
         greeted = true;
-        establish(requireNonNull(connection), version);
+        establishConnection(requireNonNull(connection), version);
       } else if (isCurrent() && message.getRemaining() > 0) {
         environment.clock().observe(message.readLong());
         receiver.onMessage(copy, RaftMessage.readFrom(message));
       }
     }
 
-    private void establish(Connection greeting, int version) {
+    private void establishConnection(Connection greeting, int version) {
       if (copy < 0 || version != PROTOCOL_VERSION) {
         LOGGER.warn(
             "Refusing {} with replication protocol {}: expected one of {} with protocol {}",
@@ -147,7 +147,7 @@ public final class PeerLinks {
       }
       if (copy > environment.getCopyIndex()) {
         long nextBackoffNanos = Math.min(MAX_BACKOFF_NANOS, 2 * backoffNanos);
-        environment.loop().schedule(backoffNanos, () -> dial(copy, nextBackoffNanos));
+        environment.loop().schedule(backoffNanos, () -> connectToCopy(copy, nextBackoffNanos));
       }
     }
   }

@@ -62,9 +62,9 @@ public final class SnapshotReceiver {
         onOffer(message.readVarLong(), EntryId.readFrom(message));
       } else if (chunks.size() < SnapshotSender.MAX_UNACKNOWLEDGED_CHUNKS) {
         chunks.addLast(message.readBytes());
-        advance();
+        startNextOperation();
       } else {
-        close();
+        closeTransfer();
       }
     }
 
@@ -74,16 +74,16 @@ public final class SnapshotReceiver {
       if (active != null
           || !copyIds.contains(connection.getPeerId())
           || !acceptsSnapshot.test(term, last)) {
-        close();
+        closeTransfer();
         return;
       }
       active = this;
       sink = store.openSink();
-      acknowledge();
+      sendAcknowledgement();
     }
 
     /** Starts the sink's next operation, unless one is outstanding. */
-    private void advance() {
+    private void startNextOperation() {
       if (sink == null || sinkBusy) {
         return;
       }
@@ -99,7 +99,7 @@ public final class SnapshotReceiver {
           sinkBusy = true;
           sink.install(this::finishInstall);
         } else {
-          close();
+          closeTransfer();
         }
       }
     }
@@ -107,10 +107,10 @@ public final class SnapshotReceiver {
     private void finishWrite(boolean written) {
       sinkBusy = false;
       if (written) {
-        acknowledge();
-        advance();
+        sendAcknowledgement();
+        startNextOperation();
       } else {
-        close();
+        closeTransfer();
       }
     }
 
@@ -118,7 +118,7 @@ public final class SnapshotReceiver {
       releaseSink();
       closed = true;
       onInstalled.accept(last);
-      acknowledge();
+      sendAcknowledgement();
     }
 
     private void releaseSink() {
@@ -126,11 +126,11 @@ public final class SnapshotReceiver {
       active = null;
     }
 
-    private void acknowledge() {
+    private void sendAcknowledgement() {
       connection.send(writer -> writer.writeBoolean(true));
     }
 
-    private void close() {
+    private void closeTransfer() {
       connection.close();
       onClose();
     }
@@ -138,7 +138,7 @@ public final class SnapshotReceiver {
     @Override
     public void onClose() {
       closed = true;
-      advance();
+      startNextOperation();
     }
   }
 }

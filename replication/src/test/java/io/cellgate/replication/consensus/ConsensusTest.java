@@ -67,7 +67,7 @@ final class ConsensusTest {
     node.syncLog();
   }
 
-  private void acknowledge(long matchIndex) {
+  private void sendAcknowledgement(long matchIndex) {
     for (int sender = 1; sender <= 2; sender++) {
       node.receive(
           sender,
@@ -87,9 +87,9 @@ final class ConsensusTest {
   @Test
   void majorityDoesNotCommitAnEntryOfAnEarlierTerm() {
     winElection();
-    acknowledge(1);
+    sendAcknowledgement(1);
     assertThat(getCommittedIndex()).isZero();
-    acknowledge(2);
+    sendAcknowledgement(2);
     assertThat(getCommittedIndex()).isEqualTo(2);
   }
 
@@ -103,7 +103,7 @@ final class ConsensusTest {
   void leaseEndsBeforeThePromiseOfAFollowerWithAFasterClock() {
     winElection();
     assertThat(node.consensus.hasLease()).isFalse();
-    acknowledge(2);
+    sendAcknowledgement(2);
     node.advanceMillis(700);
     assertThat(node.consensus.hasLease()).isTrue();
     node.advanceMillis(25);

@@ -33,10 +33,10 @@ final class EntryLogTest {
 
   @BeforeEach
   void openEmptyLog() throws IOException {
-    reopen(EntryId.NONE);
+    reopenLog(EntryId.NONE);
   }
 
-  private void reopen(EntryId stored) throws IOException {
+  private void reopenLog(EntryId stored) throws IOException {
     segments = new SegmentedLog(new FileSystemDisk(directory), IDENTITY, OPTIONS.segmentBytes(), 1);
     log = new EntryLog(segments, OPTIONS, stored, /* createCluster= */ false);
   }
@@ -71,7 +71,7 @@ final class EntryLogTest {
     }
   }
 
-  private static void damage(Path segment, String text) throws IOException {
+  private static void corruptFile(Path segment, String text) throws IOException {
     byte[] bytes = Files.readAllBytes(segment);
     bytes[new String(bytes, StandardCharsets.ISO_8859_1).indexOf(text)] ^= 1;
     Files.write(segment, bytes);
@@ -81,7 +81,7 @@ final class EntryLogTest {
   void recoversEntriesAndTermAcrossSegments() throws IOException {
     appendThrough(1, 50);
     appendThrough(3, 100);
-    reopen(EntryId.NONE);
+    reopenLog(EntryId.NONE);
     assertThat(listSegments()).hasSizeGreaterThan(2);
     assertThat(log.getTerm()).isEqualTo(3);
     assertEntries(1, 1, 50);
@@ -94,7 +94,7 @@ final class EntryLogTest {
     appendThrough(1, 100);
     log.truncateAbove(20);
     appendThrough(2, 21);
-    reopen(EntryId.NONE);
+    reopenLog(EntryId.NONE);
     assertThat(log.getLast().index()).isEqualTo(21);
     appendThrough(2, 60);
     assertEntries(1, 1, 20);
@@ -116,20 +116,20 @@ final class EntryLogTest {
   @Test
   void tornLastFrameIsDropped() throws IOException {
     appendThrough(1, 5);
-    damage(listSegments().getLast(), "entry 5");
-    reopen(EntryId.NONE);
+    corruptFile(listSegments().getLast(), "entry 5");
+    reopenLog(EntryId.NONE);
     assertThat(log.getLast().index()).isEqualTo(4);
     appendThrough(2, 6);
-    reopen(EntryId.NONE);
+    reopenLog(EntryId.NONE);
     assertEntries(2, 5, 6);
   }
 
   @Test
   void damageBeforeTheLastFrameIsReportedAtStartAndOnRead() throws IOException {
     appendThrough(1, 20);
-    damage(listSegments().getLast(), "entry 3");
+    corruptFile(listSegments().getLast(), "entry 3");
     assertThatThrownBy(() -> log.getEntry(3)).isInstanceOf(LogCorruptedException.class);
-    assertThatThrownBy(() -> reopen(EntryId.NONE))
+    assertThatThrownBy(() -> reopenLog(EntryId.NONE))
         .isInstanceOf(LogCorruptedException.class)
         .hasMessageContaining("damaged frame");
   }
@@ -141,9 +141,9 @@ final class EntryLogTest {
     try (RandomAccessFile file = new RandomAccessFile(middle.toFile(), "rw")) {
       file.setLength(500);
     }
-    assertThatThrownBy(() -> reopen(EntryId.NONE)).isInstanceOf(LogCorruptedException.class);
+    assertThatThrownBy(() -> reopenLog(EntryId.NONE)).isInstanceOf(LogCorruptedException.class);
     Files.delete(middle);
-    assertThatThrownBy(() -> reopen(EntryId.NONE)).isInstanceOf(LogCorruptedException.class);
+    assertThatThrownBy(() -> reopenLog(EntryId.NONE)).isInstanceOf(LogCorruptedException.class);
   }
 
   @Test
@@ -155,9 +155,9 @@ final class EntryLogTest {
     assertThat(log.getBase().index()).isBetween(180L, 250L);
     appendThrough(1, 301);
     assertThat(listSegments()).hasSizeLessThan(5);
-    reopen(createEntry(1, 300).getId());
+    reopenLog(createEntry(1, 300).getId());
     assertEntries(1, log.getBase().index() + 1, 301);
-    assertThatThrownBy(() -> reopen(createEntry(1, 100).getId()))
+    assertThatThrownBy(() -> reopenLog(createEntry(1, 100).getId()))
         .isInstanceOf(LogCorruptedException.class)
         .hasMessageContaining("the stored data ends at index 100");
   }
@@ -166,10 +166,10 @@ final class EntryLogTest {
   void logRestartsAfterAStateMachineThatIsAheadOrConflicts() throws IOException {
     appendThrough(1, 100);
     for (EntryId stored : List.of(createEntry(2, 50).getId(), createEntry(3, 500).getId())) {
-      reopen(stored);
+      reopenLog(stored);
       assertThat(log.getLast()).isEqualTo(stored);
       appendThrough(stored.term(), stored.index() + 2);
-      reopen(stored);
+      reopenLog(stored);
       assertThat(log.getBase()).isEqualTo(stored);
       assertEntries(stored.term(), stored.index() + 1, stored.index() + 2);
     }

@@ -61,7 +61,7 @@ public final class ClusterMonitor {
     this.routes = computeRoutes();
     this.tracker =
         topology.getTrackers(spec.site()).contains(spec)
-            ? new SiteTracker(topology, spec.site(), loop, network, clock, this::record)
+            ? new SiteTracker(topology, spec.site(), loop, network, clock, this::recordReport)
             : null;
     for (String site : topology.getSites()) {
       for (RouterSpec other : topology.getTrackers(site)) {
@@ -71,12 +71,12 @@ public final class ClusterMonitor {
                   other.id(),
                   loop,
                   network,
-                  batch -> SiteTracker.readBatch(batch, clock, this::record),
+                  batch -> SiteTracker.readBatch(batch, clock, this::recordReport),
                   () -> {});
         }
       }
     }
-    loop.schedule(UPDATE_INTERVAL_NANOS, this::update);
+    loop.schedule(UPDATE_INTERVAL_NANOS, this::updateRoutes);
   }
 
   public RouterStatus getStatus() {
@@ -125,14 +125,14 @@ public final class ClusterMonitor {
     return counters;
   }
 
-  private void record(int nodeIndex, CopyReport report) {
+  private void recordReport(int nodeIndex, CopyReport report) {
     shards
         .get(topology.getNodes().get(nodeIndex).shard())
         .record(copyIndexByNode[nodeIndex], report, loop.nanoTime());
   }
 
-  private void update() {
-    loop.schedule(UPDATE_INTERVAL_NANOS, this::update);
+  private void updateRoutes() {
+    loop.schedule(UPDATE_INTERVAL_NANOS, this::updateRoutes);
     routes = computeRoutes();
     siteCut = computeSiteCut();
     if (tracker != null) {

@@ -56,7 +56,7 @@ final class CommitDriver {
 
   void commit(TransactionId owner, List<Participant> participants) {
     for (Participant participant : participants) {
-      call(
+      callShard(
           participant.shard,
           requireNonNull(participant.link),
           new Request.Commit(owner, commitId, participant.firstDiscardedBatch, shards));
@@ -67,19 +67,19 @@ final class CommitDriver {
   /** Asks each undecided shard's primary, unless a request to that copy is still outstanding. */
   void inquire() {
     if (client.getLoop().nanoTime() - startNanoTime > TIMEOUT_NANOS) {
-      finish(Outcome.FORGOTTEN);
+      finishCommit(Outcome.FORGOTTEN);
       return;
     }
     for (int shard : tally.getUndecidedShards()) {
       NodeLink primary = client.getLinks(shard).findPrimary();
       if (primary != null && !primary.equals(outstanding.get(shard))) {
-        call(shard, primary, new Request.Inquire(commitId, shards.size() > 1));
+        callShard(shard, primary, new Request.Inquire(commitId, shards.size() > 1));
       }
     }
     timer = client.getLoop().schedule(CHECK_INTERVAL_NANOS, this::inquire);
   }
 
-  private void call(int shard, NodeLink link, Request request) {
+  private void callShard(int shard, NodeLink link, Request request) {
     outstanding.put(shard, link);
     link.call(
         request,
@@ -92,12 +92,12 @@ final class CommitDriver {
           }
           Outcome decision = tally.getDecision();
           if (decision != null) {
-            finish(decision);
+            finishCommit(decision);
           }
         });
   }
 
-  private void finish(Outcome decision) {
+  private void finishCommit(Outcome decision) {
     Callback<Outcome> finished = callback;
     if (finished == null) {
       return;
@@ -106,11 +106,11 @@ final class CommitDriver {
     timer.cancel();
     switch (decision.state()) {
       case COMMITTED -> {
-        resolve(decision.position());
+        scheduleResolve(decision.position());
         finished.onSuccess(decision);
       }
       case ABORTED -> {
-        resolve(Request.Resolve.ABORTED);
+        scheduleResolve(Request.Resolve.ABORTED);
         finished.onFailure(
             rejection != null
                 ? rejection
@@ -126,7 +126,7 @@ final class CommitDriver {
     }
   }
 
-  private void resolve(long commitPosition) {
+  private void scheduleResolve(long commitPosition) {
     if (shards.size() == 1) {
       return;
     }

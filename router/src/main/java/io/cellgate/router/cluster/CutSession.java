@@ -71,7 +71,7 @@ final class CutSession implements ShardSession {
         (target, onReplies) ->
             ReplyCollector.collect(
                 requests.size(),
-                (index, onReply) -> send(requests.get(index), target, onReply),
+                (index, onReply) -> sendRequest(requests.get(index), target, onReply),
                 onReplies),
         replies -> trackScans(requests, ReplyCollector.getPages(replies, requests.size())),
         callback);
@@ -160,7 +160,7 @@ final class CutSession implements ShardSession {
         });
   }
 
-  private void send(ShardRequest request, CopyCall.Target target, Consumer<Reply> callback) {
+  private void sendRequest(ShardRequest request, CopyCall.Target target, Consumer<Reply> callback) {
     boolean cacheable =
         request.continuation() == null
             && !longSnapshot

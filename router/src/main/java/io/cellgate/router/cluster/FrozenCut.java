@@ -32,7 +32,7 @@ final class FrozenCut {
   FrozenCut(ClusterClient client) {
     this.client = client;
     this.id = client.getLoop().getRandom().nextLong();
-    this.renewal = client.getLoop().schedule(LEASE_NANOS / 6, this::renew);
+    this.renewal = client.getLoop().schedule(LEASE_NANOS / 6, this::renewLeases);
   }
 
   /** Freezes {@code shard} on one replica, and then, if it can, on one in another site. */
@@ -129,9 +129,9 @@ final class FrozenCut {
             });
   }
 
-  private void renew() {
+  private void renewLeases() {
     sendLeases(LEASE_NANOS);
-    renewal = client.getLoop().schedule(LEASE_NANOS / 6, this::renew);
+    renewal = client.getLoop().schedule(LEASE_NANOS / 6, this::renewLeases);
   }
 
   private void sendLeases(long leaseNanos) {

@@ -58,7 +58,7 @@ final class PrimaryCall {
     NodeLink link =
         participant.opened ? participant.link : client.getLinks(participant.shard).findPrimary();
     if (link == null) {
-      retry();
+      retryOrFail();
       return;
     }
     participant.link = link;
@@ -76,20 +76,20 @@ final class PrimaryCall {
                     Callback.<Outcome>of(callback::accept, this::onNotCommitted))
                 .inquire();
           } else {
-            retry();
+            retryOrFail();
           }
         });
   }
 
   private void onNotCommitted(DatabaseException error) {
     if (error.hasCode(ClusterError.CONFLICT)) {
-      retry();
+      retryOrFail();
     } else {
       callback.accept(new Reply.Failed(error));
     }
   }
 
-  private void retry() {
+  private void retryOrFail() {
     long now = client.getLoop().nanoTime();
     if (firstFailureNanoTime == null) {
       firstFailureNanoTime = now;

@@ -154,7 +154,7 @@ final class PrimaryTransaction implements Transaction {
 
   @Override
   public void close() {
-    abort(ClusterClient.createInterruptedError());
+    abortTransaction(ClusterClient.createInterruptedError());
   }
 
   /** Passes {@code probe} on to where this transaction may be waiting, or ends a deadlock. */
@@ -163,7 +163,7 @@ final class PrimaryTransaction implements Transaction {
       return;
     }
     if (probe.initiator().equals(id)) {
-      abort(
+      abortTransaction(
           ClusterError.CONFLICT.toException(
               "Deadlock found when trying to get lock; try restarting transaction"));
     } else if (probeFilter.shouldForward(probe.initiator(), client.getLoop().nanoTime())) {
@@ -171,7 +171,7 @@ final class PrimaryTransaction implements Transaction {
     }
   }
 
-  private void abort(DatabaseException cause) {
+  private void abortTransaction(DatabaseException cause) {
     if (!active) {
       return;
     }
@@ -297,7 +297,7 @@ final class PrimaryTransaction implements Transaction {
         return new Reply.Rows(new Page(outcome.output(), null));
       }
       DatabaseException error = ((Reply.Failed) reply).error();
-      abort(error);
+      abortTransaction(error);
       return error.hasCode(ClusterError.OUTCOME_UNKNOWN)
           ? reply
           : new Reply.Failed(getAbortCause());
@@ -343,7 +343,7 @@ final class PrimaryTransaction implements Transaction {
     }
 
     void abortWith(DatabaseException cause) {
-      abort(cause);
+      abortTransaction(cause);
       fail(cause);
     }
 

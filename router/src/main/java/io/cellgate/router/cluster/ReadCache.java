@@ -19,14 +19,16 @@ import org.jspecify.annotations.Nullable;
  * Answers point reads from a {@link ResultStore}, for one event loop. A result that a copy computed
  * at cut R also holds at cut C if none of its keys changed between the two, so the cache follows
  * each busy shard's changes. A hit passes a replica's three checks, on this router's clock: the
- * changes are known through C, nothing at or below C is in doubt, and a copy recently vouched for
- * the freshness of C. See journal/read-cache.md.
+ * changes are known through C, nothing at or below C is in doubt, and a copy recently proved the
+ * freshness of C. See journal/read-cache.md.
  */
 final class ReadCache {
-  /** The copy's proof may be this old, and is then trusted for {@link #VOUCHER_NANOS} more. */
+  /**
+   * The copy's proof may be this old, and is then trusted for {@link #PROOF_VALIDITY_NANOS} more.
+   */
   private static final long MAX_PROOF_AGE_NANOS = SECONDS.toNanos(4);
 
-  private static final long VOUCHER_NANOS = MILLISECONDS.toNanos(800);
+  private static final long PROOF_VALIDITY_NANOS = MILLISECONDS.toNanos(800);
 
   private static final int CAPACITY_BYTES_PER_BUCKET = 512;
 
@@ -70,8 +72,8 @@ final class ReadCache {
     int shard = request.shard();
     Window window = windows.get(shard);
     window.readCount = Math.min(window.readCount + 1, results.getReadsPerRefresh());
-    if (position > window.end || !isVouchedFor(window)) {
-      refresh(shard, window);
+    if (position > window.end || !hasValidProof(window)) {
+      refreshWindow(shard, window);
       return null;
     }
     ByteReader result = position < window.freshnessFloor ? null : results.find(request);
@@ -95,7 +97,7 @@ final class ReadCache {
     int[] keyHashes = rows.keyHashes();
     if (keyHashes.length == 0
         || !results.accepts(request)
-        || !isVouchedFor(windows.get(request.shard()))) {
+        || !hasValidProof(windows.get(request.shard()))) {
       return;
     }
     ByteWriter result = new ByteWriter(256).writeLong(position).writeByte(keyHashes.length);
@@ -103,11 +105,11 @@ final class ReadCache {
     results.put(request, result.writeRaw(rows.page().output()).toByteArray());
   }
 
-  private boolean isVouchedFor(Window window) {
+  private boolean hasValidProof(Window window) {
     return window.end > 0 && client.getLoop().nanoTime() - window.expiryNanoTime < 0;
   }
 
-  private void refresh(int shard, Window window) {
+  private void refreshWindow(int shard, Window window) {
     if (window.refreshing || window.readCount < results.getReadsPerRefresh()) {
       return;
     }
@@ -139,7 +141,7 @@ final class ReadCache {
                 // doubt.
                 window.end = changes.end();
                 window.freshnessFloor = changes.freshnessFloor();
-                window.expiryNanoTime = startNanoTime + VOUCHER_NANOS;
+                window.expiryNanoTime = startNanoTime + PROOF_VALIDITY_NANOS;
               }
             })
         .start();

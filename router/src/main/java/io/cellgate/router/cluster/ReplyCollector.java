@@ -35,7 +35,7 @@ final class ReplyCollector {
     ReplyCollector collector = new ReplyCollector(count, onComplete);
     for (int index = 0; index < count; index++) {
       int replyIndex = index;
-      sender.send(index, reply -> collector.add(replyIndex, reply));
+      sender.send(index, reply -> collector.addReply(replyIndex, reply));
     }
   }
 
@@ -69,7 +69,7 @@ final class ReplyCollector {
     return pages;
   }
 
-  private void add(int index, Reply reply) {
+  private void addReply(int index, Reply reply) {
     replies[index] = reply;
     if (--missingCount == 0) {
       onComplete.accept(Arrays.asList(replies));

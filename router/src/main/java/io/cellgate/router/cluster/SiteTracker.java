@@ -59,7 +59,7 @@ final class SiteTracker {
                 () -> onReport.accept(CopyReport.DOWN)));
       }
     }
-    network.listen(Service.TRACKING, this::accept);
+    network.listen(Service.TRACKING, this::acceptSubscriber);
   }
 
   /** Decodes a batch that {@link #publish} sent. */
@@ -92,7 +92,7 @@ final class SiteTracker {
     }
   }
 
-  private Connection.Handler accept(Connection subscriber) {
+  private Connection.Handler acceptSubscriber(Connection subscriber) {
     subscribers.add(subscriber);
     return new Connection.Handler() {
       @Override

@@ -22,17 +22,17 @@ final class SlowCallDetector {
   /** Runs {@link CopyCall#checkProgress} after one to two intervals. */
   void watch(CopyCall call) {
     newer.add(call);
-    schedule();
+    scheduleCheck();
   }
 
-  private void schedule() {
+  private void scheduleCheck() {
     if (!scheduled) {
       scheduled = true;
-      loop.schedule(INTERVAL_NANOS, this::sweep);
+      loop.schedule(INTERVAL_NANOS, this::checkCalls);
     }
   }
 
-  private void sweep() {
+  private void checkCalls() {
     scheduled = false;
     older.forEach(CopyCall::checkProgress);
     older.clear();
@@ -40,7 +40,7 @@ final class SlowCallDetector {
     older = newer;
     newer = empty;
     if (older.stream().anyMatch(CopyCall::isPending)) {
-      schedule();
+      scheduleCheck();
     } else {
       older.clear();
     }

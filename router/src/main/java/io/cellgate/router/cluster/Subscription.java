@@ -33,7 +33,7 @@ final class Subscription implements Connection.Handler {
     this.network = network;
     this.onMessage = onMessage;
     this.onDisconnected = onDisconnected;
-    loop.execute(this::connect);
+    loop.execute(this::openConnection);
   }
 
   void send(Message message) {
@@ -51,10 +51,10 @@ final class Subscription implements Connection.Handler {
   public void onClose() {
     connection = null;
     onDisconnected.run();
-    loop.schedule(RECONNECT_DELAY_NANOS, this::connect);
+    loop.schedule(RECONNECT_DELAY_NANOS, this::openConnection);
   }
 
-  private void connect() {
+  private void openConnection() {
     connection = network.connect(peerId, Service.TRACKING, this);
   }
 }

@@ -69,12 +69,12 @@ final class SystemVariables {
   }
 
   private void defineSettings() {
-    define(READ_MODE, "replica", VariableValues.acceptOneOf("replica", "primary"));
-    define(MAX_STALENESS, "5s", VariableValues::convertStaleness);
-    define(POSITION_TOKEN, "", VariableValues::convertText);
+    defineVariable(READ_MODE, "replica", VariableValues.acceptOneOf("replica", "primary"));
+    defineVariable(MAX_STALENESS, "5s", VariableValues::convertStaleness);
+    defineVariable(POSITION_TOKEN, "", VariableValues::convertText);
     defineBoolean(AUTOCOMMIT, true);
     defineBoolean(TRANSACTION_READ_ONLY, false);
-    define(
+    defineVariable(
         TRANSACTION_ISOLATION,
         "REPEATABLE-READ",
         VariableValues.acceptOneOf("REPEATABLE-READ", "READ-COMMITTED", "READ-UNCOMMITTED"));
@@ -82,11 +82,11 @@ final class SystemVariables {
     definitions.put("tx_isolation", getDefinition(TRANSACTION_ISOLATION));
     defineInteger(LOCK_WAIT_TIMEOUT, 50, 1, SECONDS_PER_YEAR);
     defineInteger(MAX_EXECUTION_TIME, 0, 0, 1000 * SECONDS_PER_YEAR);
-    define(MAX_STATEMENT_TIME, "0", VariableValues::convertSeconds);
+    defineVariable(MAX_STATEMENT_TIME, "0", VariableValues::convertSeconds);
     defineInteger(SELECT_LIMIT, Long.MAX_VALUE, 0, Long.MAX_VALUE);
     defineInteger(WAIT_TIMEOUT, EIGHT_HOURS_SECONDS, 1, SECONDS_PER_YEAR);
-    define(SQL_MODE, VariableValues.DEFAULT_SQL_MODE, VariableValues::convertSqlMode);
-    define(
+    defineVariable(SQL_MODE, VariableValues.DEFAULT_SQL_MODE, VariableValues::convertSqlMode);
+    defineVariable(
         TRACKED_VARIABLES,
         "autocommit,character_set_client,character_set_connection,character_set_results,time_zone",
         VariableValues::convertText);
@@ -96,23 +96,25 @@ final class SystemVariables {
   private void defineCompatibilitySettings(SessionLimits limits) {
     Converter utf8 = VariableValues.acceptOneOf("utf8mb4", "utf8mb3", "utf8");
     Converter results = VariableValues.acceptOneOf("utf8mb4", "utf8mb3", "utf8", "binary");
-    define(CHARACTER_SET_CLIENT, "utf8mb4", utf8);
-    define(CHARACTER_SET_CONNECTION, "utf8mb4", utf8);
-    define(
+    defineVariable(CHARACTER_SET_CLIENT, "utf8mb4", utf8);
+    defineVariable(CHARACTER_SET_CONNECTION, "utf8mb4", utf8);
+    defineVariable(
         CHARACTER_SET_RESULTS,
         "utf8mb4",
         (name, value) -> value == null ? null : results.convert(name, value));
-    define(COLLATION_CONNECTION, Collation.DEFAULT.getName(), VariableValues::convertCollation);
-    define(
+    defineVariable(
+        COLLATION_CONNECTION, Collation.DEFAULT.getName(), VariableValues::convertCollation);
+    defineVariable(
         "time_zone",
         "+00:00",
         VariableValues.acceptOneOf("+00:00", "+0:00", "-00:00", "UTC", "Etc/UTC", "GMT", "SYSTEM"));
-    define("default_storage_engine", "InnoDB", VariableValues.acceptOneOf("InnoDB"));
-    define("session_track_gtids", "OFF", VariableValues.acceptOneOf("OFF"));
-    define("session_track_transaction_info", "OFF", VariableValues.acceptOneOf("OFF"));
-    define("terminology_use_previous", "NONE", VariableValues.acceptOneOf("NONE", "BEFORE_8_0_26"));
-    define("auto_increment_increment", 1L, VariableValues.acceptOnlyInteger(1));
-    define("auto_increment_offset", 1L, VariableValues.acceptOnlyInteger(1));
+    defineVariable("default_storage_engine", "InnoDB", VariableValues.acceptOneOf("InnoDB"));
+    defineVariable("session_track_gtids", "OFF", VariableValues.acceptOneOf("OFF"));
+    defineVariable("session_track_transaction_info", "OFF", VariableValues.acceptOneOf("OFF"));
+    defineVariable(
+        "terminology_use_previous", "NONE", VariableValues.acceptOneOf("NONE", "BEFORE_8_0_26"));
+    defineVariable("auto_increment_increment", 1L, VariableValues.acceptOnlyInteger(1));
+    defineVariable("auto_increment_offset", 1L, VariableValues.acceptOnlyInteger(1));
     defineFixedBoolean("sql_auto_is_null", false);
     defineFixedBoolean("sql_safe_updates", false);
     defineFixedBoolean("explicit_defaults_for_timestamp", true);
@@ -156,18 +158,18 @@ final class SystemVariables {
     constants.put("system_time_zone", "UTC");
     constants.put("version", VERSION);
     constants.put("version_comment", "cellgate");
-    constants.forEach((name, value) -> define(name, value, null));
+    constants.forEach((name, value) -> defineVariable(name, value, null));
     for (String name : List.of("innodb_read_only", "log_bin", "performance_schema", "read_only")) {
       definitions.put(name, new Definition(name, 0L, true, null));
     }
   }
 
-  private void define(String name, Object defaultValue, @Nullable Converter converter) {
+  private void defineVariable(String name, Object defaultValue, @Nullable Converter converter) {
     definitions.put(name, new Definition(name, defaultValue, false, converter));
   }
 
   private void defineInteger(String name, long defaultValue, long minimum, long maximum) {
-    define(name, defaultValue, VariableValues.clampInteger(minimum, maximum));
+    defineVariable(name, defaultValue, VariableValues.clampInteger(minimum, maximum));
   }
 
   private void defineBoolean(String name, boolean defaultValue) {

@@ -19,12 +19,12 @@ class ShardHealthTest {
   @Test
   void laggingOnlyCopyIsLeftOutAfterAGracePeriod() {
     ShardHealth health = new ShardHealth(COPIES, "c", 0);
-    report(health, 0, 1000, 1000, 1000, 1000, 1000);
-    assertThat(report(health, 100, 3000, 3000, 3000, 3000, 1000).getRank(4, toNanos(3000)))
+    recordReport(health, 0, 1000, 1000, 1000, 1000, 1000);
+    assertThat(recordReport(health, 100, 3000, 3000, 3000, 3000, 1000).getRank(4, toNanos(3000)))
         .isEqualTo(Rank.LOCAL_REPLICA_AFTER_WAIT);
     assertThat(health.getResolvedPosition()).isEqualTo(toNanos(1000));
 
-    ShardRoute route = report(health, 300, 3200, 3200, 3200, 3200, 1000);
+    ShardRoute route = recordReport(health, 300, 3200, 3200, 3200, 3200, 1000);
     assertThat(route.getRank(4, toNanos(3200))).isEqualTo(Rank.LAGGING);
     assertThat(route.getRank(2, toNanos(3200))).isEqualTo(Rank.REMOTE_REPLICA);
     assertThat(health.getResolvedPosition()).isEqualTo(toNanos(3200));
@@ -33,7 +33,7 @@ class ShardHealthTest {
   @Test
   void siteCutFollowsTheLocalReplicaNotThePrimary() {
     ShardHealth health = new ShardHealth(COPIES, "a", 0);
-    ShardRoute route = report(health, 0, 1020, 1000, 1000, 1000, 1000);
+    ShardRoute route = recordReport(health, 0, 1020, 1000, 1000, 1000, 1000);
     assertThat(route.primaryIndex()).isZero();
     assertThat(route.getRank(0, 1)).isEqualTo(Rank.LOCAL_PRIMARY);
     assertThat(health.getResolvedPosition()).isEqualTo(toNanos(1000));
@@ -42,7 +42,7 @@ class ShardHealthTest {
   @Test
   void silentCopiesBecomeUnusableAndTheShardKeepsItsPosition() {
     ShardHealth health = new ShardHealth(COPIES, "b", 0);
-    report(health, 0, 1000, 1000, 1000, 1000, 1000);
+    recordReport(health, 0, 1000, 1000, 1000, 1000, 1000);
     assertThat(health.computeRoute(toNanos(500)).getRank(2, 1)).isEqualTo(Rank.SILENT);
     ShardRoute route = health.computeRoute(toNanos(2500));
     assertThat(route.getRank(2, 1)).isEqualTo(Rank.UNUSABLE);
@@ -50,7 +50,7 @@ class ShardHealthTest {
     assertThat(health.getResolvedPosition()).isEqualTo(toNanos(1000));
   }
 
-  private static ShardRoute report(ShardHealth health, long nowMillis, long... closedMillis) {
+  private static ShardRoute recordReport(ShardHealth health, long nowMillis, long... closedMillis) {
     for (int index = 0; index < closedMillis.length; index++) {
       long position = toNanos(closedMillis[index]);
       health.record(index, new CopyReport(true, 1, 0, position, position), toNanos(nowMillis));

@@ -40,9 +40,11 @@ class SessionTokenTest extends SessionFixture {
 
   @Test
   void setAndHintPassTokenToCluster() throws SQLException {
-    execute(connection, "SET position_token = '" + encode(1000) + "'", TOTAL);
+    execute(connection, "SET position_token = '" + encodeToken(1000) + "'", TOTAL);
     for (long position = 2000; position < 2003; position++) {
-      execute(connection, "SELECT /*+ POSITION_TOKEN('" + encode(position) + "') */ id FROM stock");
+      execute(
+          connection,
+          "SELECT /*+ POSITION_TOKEN('" + encodeToken(position) + "') */ id FROM stock");
     }
     assertThat(cluster.openings.stream().map(ObservedCluster.Opening::minPosition))
         .containsExactly(1000L, 2000L, 2001L, 2002L);
@@ -51,14 +53,14 @@ class SessionTokenTest extends SessionFixture {
   @Test
   void olderTokenAndResetNeverLowerToken() throws SQLException {
     long position = getPosition(connection);
-    execute(connection, "SET position_token = '" + encode(1) + "'");
+    execute(connection, "SET position_token = '" + encodeToken(1) + "'");
     connection.unwrap(JdbcConnection.class).resetServerState();
     assertThat(getPosition(connection)).isEqualTo(position);
   }
 
   @Test
   void invalidTokensAreRefused() {
-    for (String token : List.of("", "garbage", PositionToken.encode(7, 1), encode(1) + "A")) {
+    for (String token : List.of("", "garbage", PositionToken.encode(7, 1), encodeToken(1) + "A")) {
       assertFails(connection, "SET position_token = '" + token + "'", 9005);
       assertFails(connection, "SELECT /*+ POSITION_TOKEN('" + token + "') */ id FROM stock", 9005);
     }
@@ -99,7 +101,7 @@ class SessionTokenTest extends SessionFixture {
     execute(server.connect(), INCREMENT);
     assertThat(queryRows(connection, "SHOW CUT"))
         .hasSize(3)
-        .endsWith("2|%d|%d|%s".formatted(position, position, encode(position)));
+        .endsWith("2|%d|%d|%s".formatted(position, position, encodeToken(position)));
   }
 
   @Test
@@ -128,7 +130,7 @@ class SessionTokenTest extends SessionFixture {
     return PositionToken.decode(TestServer.CLUSTER_ID, queryRow(connection, TOKEN));
   }
 
-  private static String encode(long position) {
+  private static String encodeToken(long position) {
     return PositionToken.encode(TestServer.CLUSTER_ID, position);
   }
 }

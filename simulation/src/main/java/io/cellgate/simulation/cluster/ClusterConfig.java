@@ -49,32 +49,32 @@ public record ClusterConfig(
     boolean shortLog = random.nextInt(3) == 0;
     return new ClusterConfig(
         shardCount,
-        choose(random, 1, 1, 1, 2, 3),
-        choose(random, 0.0, 0.0001, 0.01),
-        choose(random, 100_000L, 1_000_000L, 10_000_000L),
+        chooseValue(random, 1, 1, 1, 2, 3),
+        chooseValue(random, 0.0, 0.0001, 0.01),
+        chooseValue(random, 100_000L, 1_000_000L, 10_000_000L),
         new NetworkOptions(
             chooseMillis(random, 1, 20, 20, 40),
-            choose(random, 50_000L, 1_000_000L, 10_000_000L),
-            choose(random, 2 << 10, 1 << 20)),
+            chooseValue(random, 50_000L, 1_000_000L, 10_000_000L),
+            chooseValue(random, 2 << 10, 1 << 20)),
         new ReplicationOptions(
             chooseMillis(random, 50, 100, 100),
             chooseMillis(random, 1000, 5000, 20_000),
-            shortLog ? 1 << 10 : choose(random, 1 << 10, 8 << 10, 1 << 20),
-            shortLog ? 0 : choose(random, 0, 16 << 10, 128 << 20),
-            choose(random, 1 << 10, 16 << 10, 4 << 20),
-            choose(random, 256 << 10, 16 << 20)),
+            shortLog ? 1 << 10 : chooseValue(random, 1 << 10, 8 << 10, 1 << 20),
+            shortLog ? 0 : chooseValue(random, 0, 16 << 10, 128 << 20),
+            chooseValue(random, 1 << 10, 16 << 10, 4 << 20),
+            chooseValue(random, 256 << 10, 16 << 20)),
         new NodeLimits(
             shortLog ? chooseMillis(random, 300, 1000) : chooseMillis(random, 2000, 7000, 7000),
             chooseMillis(random, 1000, 60_000),
-            choose(random, 32 << 10, 32 << 20, 32 << 20),
-            choose(random, 4 << 10, 32 << 20, 32 << 20),
-            choose(random, 4, 32_768, 32_768),
-            choose(random, 4, 64),
+            chooseValue(random, 32 << 10, 32 << 20, 32 << 20),
+            chooseValue(random, 4 << 10, 32 << 20, 32 << 20),
+            chooseValue(random, 4, 32_768, 32_768),
+            chooseValue(random, 4, 64),
             chooseMillis(random, 300, 2000, 20_000),
             chooseMillis(random, 30, 700, 700),
             shortLog ? MILLISECONDS.toNanos(300) : chooseMillis(random, 2000, 60_000)),
         new ReadCacheOptions(
-            choose(random, 0, 4 << 10, 1 << 20, 1 << 20), choose(random, 1, 1, 16)));
+            chooseValue(random, 0, 4 << 10, 1 << 20, 1 << 20), chooseValue(random, 1, 1, 16)));
   }
 
   public ClusterConfig withLimits(ReplicationOptions newReplication, NodeLimits newNodeLimits) {
@@ -94,7 +94,7 @@ public record ClusterConfig(
   }
 
   @SafeVarargs
-  private static <T> T choose(RandomGenerator random, T... values) {
+  private static <T> T chooseValue(RandomGenerator random, T... values) {
     return values[random.nextInt(values.length)];
   }
 }

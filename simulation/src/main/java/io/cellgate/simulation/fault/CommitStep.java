@@ -10,7 +10,7 @@ import io.cellgate.transport.protocol.Request;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The messages of a commit, at each of which a fault can strike the sender. */
+/** The messages of a commit, at each of which a fault can be injected into the sender. */
 public enum CommitStep {
   EXECUTE,
   /** An Execute that also commits a single-shard transaction. */
@@ -23,7 +23,7 @@ public enum CommitStep {
   RESOLVE;
 
   /** Returns the step that {@code message} is, or null. */
-  private static @Nullable CommitStep classify(Message message) {
+  private static @Nullable CommitStep classifyMessage(Message message) {
     if (!(message instanceof NodeLink.Frame frame)) {
       return null;
     }
@@ -39,7 +39,7 @@ public enum CommitStep {
 
   /** Returns whether {@code message} is a commit message that may be delivered twice. */
   public static boolean isIdempotent(Message message) {
-    CommitStep step = classify(message);
+    CommitStep step = classifyMessage(message);
     return step != null && step != EXECUTE && step != EXECUTE_AND_COMMIT;
   }
 
@@ -48,7 +48,7 @@ public enum CommitStep {
       SimulatedNetwork network, int count, Consumer<SimulatedProcess> action) {
     int[] remainingCount = {count};
     return network.addSendListener((sender, _, message) -> {
-      if (classify(message) == this && --remainingCount[0] == 0) {
+      if (classifyMessage(message) == this && --remainingCount[0] == 0) {
         action.accept(sender);
       }
     });

@@ -42,10 +42,10 @@ final class Faults {
   /** Starts a fault that the caller will end after about {@code durationNanos}. */
   Cancellable start(FaultKind kind, long durationNanos) {
     return switch (kind) {
-      case CRASH -> applyToEach(targets.drawMembers(), member -> stop(member, false));
-      case POWER_LOSS -> applyToEach(targets.drawMembers(), member -> stop(member, true));
+      case CRASH -> applyToEach(targets.drawMembers(), member -> stopMember(member, false));
+      case POWER_LOSS -> applyToEach(targets.drawMembers(), member -> stopMember(member, true));
       case PAUSE -> applyToEach(targets.drawMembers(), Member::pause);
-      case STALL -> stall(targets.drawElement(targets.drawMembers()), durationNanos);
+      case STALL -> stallDisk(targets.drawElement(targets.drawMembers()), durationNanos);
       case PARTITION -> cluster.isolate(traceTargets(targets.drawMembers()));
       case ONE_WAY_PARTITION -> network.partition(drawOneWayLinks());
       case SITE_LINK_FAILURE -> cutSiteLink();
@@ -61,16 +61,16 @@ final class Faults {
       case ENGINE_STALL -> applyToEach(targets.drawNodes(), node -> stallEngine(node.getData()));
       case APPLY_LAG -> applyToEach(targets.drawNodes(), this::delayApply);
       case OLD_DISK -> applyToEach(targets.drawNodes(), this::restoreLater);
-      case EMPTY_DISK -> applyToEach(targets.drawNodes(), this::wipe);
+      case EMPTY_DISK -> applyToEach(targets.drawNodes(), this::wipeDisk);
       case CORRUPT_LOG ->
           applyToEach(targets.drawCopies(1), node -> loseData(node, node::corruptLog));
       case DISK_LOSS_IN_QUORUM -> loseDiskInQuorum(durationNanos);
       case DEPOSED_PRIMARY -> deposeUnnoticed();
       case PRIMARY_TRANSFER -> applyToEach(List.of(targets.drawPrimary()), this::transferPrimary);
-      case DRAIN -> applyToEach(targets.drawNodes(), Faults::drain);
+      case DRAIN -> applyToEach(targets.drawNodes(), Faults::drainNode);
       case RESOLVE_DELAY -> delayResolves(targets.drawElement(cluster.getRouters()));
       case LONG_IN_DOUBT -> keepInDoubt();
-      case COMMIT_STEP -> strikeAtCommitStep(durationNanos);
+      case COMMIT_STEP -> injectAtCommitStep(durationNanos);
     };
   }
 
@@ -87,7 +87,7 @@ final class Faults {
     return members;
   }
 
-  private static Cancellable stop(Member member, boolean losesPower) {
+  private static Cancellable stopMember(Member member, boolean losesPower) {
     if (losesPower) {
       member.losePower();
     } else {
@@ -96,7 +96,7 @@ final class Faults {
     return member::start;
   }
 
-  private Cancellable stall(Member member, long durationNanos) {
+  private Cancellable stallDisk(Member member, long durationNanos) {
     member.applyToProcess(
         process -> process.stallAtClockRead(random.nextInt(1, 30), durationNanos));
     return () -> member.applyToProcess(process -> process.stallAtClockRead(0, 0));
@@ -182,7 +182,7 @@ final class Faults {
     return mixed;
   }
 
-  private Cancellable wipe(SimulatedNode node) {
+  private Cancellable wipeDisk(SimulatedNode node) {
     return loseData(node, () -> node.replaceData(DataDirectory.createEmpty()));
   }
 
@@ -195,7 +195,7 @@ final class Faults {
     if (otherCount >= MAX_COPIES_MISSING_DATA) {
       return Cancellable.NONE;
     }
-    Cancellable restart = stop(node, random.nextBoolean());
+    Cancellable restart = stopMember(node, random.nextBoolean());
     scheduler.trace("fault damages the disk of " + node);
     damage.run();
     return restart;
@@ -203,8 +203,9 @@ final class Faults {
 
   private Cancellable loseDiskInQuorum(long durationNanos) {
     List<SimulatedNode> copies = targets.drawCopies(SimulatedCluster.COPY_COUNT);
-    SimulatedNode victim = copies.get(2);
-    Cancellable restore = random.nextBoolean() ? restoreLater(victim) : () -> wipe(victim).cancel();
+    SimulatedNode target = copies.get(2);
+    Cancellable restore =
+        random.nextBoolean() ? restoreLater(target) : () -> wipeDisk(target).cancel();
     Cancellable[] partition = {partitionNodes(copies.subList(0, 2))};
     Cancellable secondPhase =
         scheduler.schedule(
@@ -256,7 +257,7 @@ final class Faults {
     return Cancellable.NONE;
   }
 
-  private static Cancellable drain(SimulatedNode node) {
+  private static Cancellable drainNode(SimulatedNode node) {
     node.execute(shardNode -> shardNode.setDraining(true));
     return () -> node.execute(shardNode -> shardNode.setDraining(false));
   }
@@ -278,7 +279,7 @@ final class Faults {
     return () -> repairs.forEach(Cancellable::cancel);
   }
 
-  private Cancellable strikeAtCommitStep(long durationNanos) {
+  private Cancellable injectAtCommitStep(long durationNanos) {
     CommitStep step = targets.drawElement(List.of(CommitStep.values()));
     List<Cancellable> repairs = new ArrayList<>();
     repairs.add(
@@ -287,9 +288,9 @@ final class Faults {
             random.nextInt(1, 4),
             sender -> {
               Member member = cluster.getMember(sender.getMachine());
-              scheduler.trace("fault strikes " + member + " at " + step);
+              scheduler.trace("fault injected into " + member + " at " + step);
               switch (random.nextInt(5)) {
-                case 0, 1 -> repairs.add(stop(member, random.nextBoolean()));
+                case 0, 1 -> repairs.add(stopMember(member, random.nextBoolean()));
                 case 2 -> repairs.add(cluster.isolate(List.of(member)));
                 case 3 -> repairs.add(member.pause());
                 default -> sender.stall(durationNanos);

@@ -6,18 +6,11 @@ import org.jspecify.annotations.Nullable;
 public final class InvariantViolation extends AssertionError {
   private static final long serialVersionUID = 1L;
 
-  private final String invariant;
-
   public InvariantViolation(String invariant, String detail) {
     this(invariant, detail, null);
   }
 
   public InvariantViolation(String invariant, String detail, @Nullable Throwable cause) {
     super(invariant + ": " + detail, cause);
-    this.invariant = invariant;
-  }
-
-  public String getInvariant() {
-    return invariant;
   }
 }

@@ -63,7 +63,7 @@ final class SimulatedConnection implements Connection {
     // The handshake takes a round trip.
     client.lastArrivalTime =
         network.scheduler.getTime() + 2 * network.drawLatency(process.getMachine(), remote);
-    client.transmit(client.peer::accept);
+    client.transmitPacket(client.peer::acceptConnection);
     return client;
   }
 
@@ -101,7 +101,7 @@ final class SimulatedConnection implements Connection {
   @Override
   public void close() {
     if (!closed) {
-      transmit(peer::receiveClose);
+      transmitPacket(peer::receiveClose);
       closed = true;
       requireNonNull(process).execute(this::notifyClose);
     }
@@ -114,7 +114,7 @@ final class SimulatedConnection implements Connection {
   /** Closes this end as a failure does. A paused process first reads what it has buffered. */
   void reset() {
     if (process == null) {
-      refuse();
+      refuseConnection();
     } else if (!closed) {
       SimulatedProcess owner = process;
       scheduler.schedule(0, () -> owner.deliver(this::close));
@@ -124,7 +124,7 @@ final class SimulatedConnection implements Connection {
   /** The kernel closes a dead process's connections, unless the machine lost power. */
   void handleExit(SimulatedProcess exited) {
     if (exited.equals(process)) {
-      refuse();
+      refuseConnection();
     }
   }
 
@@ -150,9 +150,9 @@ final class SimulatedConnection implements Connection {
     }
   }
 
-  private void refuse() {
+  private void refuseConnection() {
     if (localMachine.isPowered()) {
-      transmit(peer::receiveClose);
+      transmitPacket(peer::receiveClose);
     }
     closed = true;
   }
@@ -160,20 +160,20 @@ final class SimulatedConnection implements Connection {
   private void transmitMessage(byte[] bytes, int length) {
     scheduler.addToDigest(Arrays.hashCode(bytes));
     bytesInFlight += length;
-    transmit(() -> peer.receiveMessage(bytes, length));
+    transmitPacket(() -> peer.receiveMessage(bytes, length));
   }
 
-  private void transmit(Runnable packet) {
+  private void transmitPacket(Runnable packet) {
     if (closed) {
       return;
     }
     long now = scheduler.getTime();
     lastArrivalTime =
         Math.max(lastArrivalTime, now + network.drawLatency(localMachine, remoteMachine));
-    scheduler.schedule(lastArrivalTime - now, () -> peer.arrive(packet));
+    scheduler.schedule(lastArrivalTime - now, () -> peer.receivePacket(packet));
   }
 
-  private void arrive(Runnable packet) {
+  private void receivePacket(Runnable packet) {
     if (heldPackets.isEmpty() && !network.isBlocked(remoteMachine, localMachine)) {
       packet.run();
     } else if (!closed) {
@@ -181,12 +181,12 @@ final class SimulatedConnection implements Connection {
     }
   }
 
-  private void accept() {
+  private void acceptConnection() {
     SimulatedProcess owner = localMachine.getProcess();
     Function<Connection, Handler> acceptor =
         owner == null ? null : network.findAcceptor(owner, service);
     if (closed || owner == null || acceptor == null) {
-      refuse();
+      refuseConnection();
       return;
     }
     process = owner;

@@ -40,14 +40,14 @@ final class SimulatedFile {
   }
 
   void write(int offset, byte[] bytes) {
-    apply(new Change(offset, bytes.clone()));
+    applyChange(new Change(offset, bytes.clone()));
   }
 
   void truncate(int size) {
-    apply(new Change(size, null));
+    applyChange(new Change(size, null));
   }
 
-  private void apply(Change change) {
+  private void applyChange(Change change) {
     change.applyTo(current);
     unsyncedChanges.add(change);
   }
@@ -68,7 +68,8 @@ final class SimulatedFile {
       if (random.nextBoolean()) {
         byte[] bytes = change.bytes();
         boolean torn = bytes != null && bytes.length > 0 && random.nextBoolean();
-        (torn ? new Change(change.offset(), tear(change, random)) : change).applyTo(durable);
+        (torn ? new Change(change.offset(), applyTornWrite(change, random)) : change)
+            .applyTo(durable);
       }
     }
     unsyncedChanges.clear();
@@ -76,7 +77,7 @@ final class SimulatedFile {
   }
 
   /** Returns a prefix of a write, or the write with a range that keeps the old content. */
-  private byte[] tear(Change change, RandomGenerator random) {
+  private byte[] applyTornWrite(Change change, RandomGenerator random) {
     byte[] bytes = requireNonNull(change.bytes());
     int start = random.nextInt(bytes.length);
     if (random.nextBoolean()) {

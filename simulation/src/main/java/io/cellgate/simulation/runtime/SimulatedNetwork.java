@@ -51,7 +51,7 @@ public final class SimulatedNetwork {
     this.scheduler = scheduler;
     this.options = options;
     this.random = random;
-    scheduler.schedule(SWEEP_INTERVAL_NANOS, this::sweep);
+    scheduler.schedule(SWEEP_INTERVAL_NANOS, this::checkConnections);
   }
 
   public void addMachine(Machine machine) {
@@ -62,7 +62,7 @@ public final class SimulatedNetwork {
   public Network attach(SimulatedProcess process) {
     Attachment attachment = new Attachment(process);
     attachments.put(process, attachment);
-    process.addExitListener(() -> detach(process));
+    process.addExitListener(() -> detachProcess(process));
     return attachment;
   }
 
@@ -150,19 +150,19 @@ public final class SimulatedNetwork {
     return attachment == null ? null : attachment.acceptors.get(service);
   }
 
-  private void detach(SimulatedProcess process) {
+  private void detachProcess(SimulatedProcess process) {
     attachments.remove(process);
     for (SimulatedConnection connection : connections) {
       connection.handleExit(process);
     }
   }
 
-  private void sweep() {
+  private void checkConnections() {
     for (int index = 0; index < connections.size(); index++) {
       connections.get(index).poll();
     }
     connections.removeIf(SimulatedConnection::isClosed);
-    scheduler.schedule(SWEEP_INTERVAL_NANOS, this::sweep);
+    scheduler.schedule(SWEEP_INTERVAL_NANOS, this::checkConnections);
   }
 
   private final class Attachment implements Network {

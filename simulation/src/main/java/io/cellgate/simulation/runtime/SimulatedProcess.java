@@ -69,7 +69,7 @@ public final class SimulatedProcess implements EventLoop {
 
   @Override
   public void execute(Runnable task) {
-    scheduler.schedule(TASK_DELAY_NANOS, () -> dispatch(task, deferredTasks));
+    scheduler.schedule(TASK_DELAY_NANOS, () -> dispatchTask(task, deferredTasks));
   }
 
   @Override
@@ -90,9 +90,10 @@ public final class SimulatedProcess implements EventLoop {
           pendingWork.remove(work);
           T result = callWork(work);
           scheduler.schedule(
-              duration - workDelay, () -> dispatch(() -> callback.accept(result), deferredTasks));
+              duration - workDelay,
+              () -> dispatchTask(() -> callback.accept(result), deferredTasks));
         };
-    scheduler.schedule(workDelay, () -> dispatch(task, deferredTasks));
+    scheduler.schedule(workDelay, () -> dispatchTask(task, deferredTasks));
   }
 
   @Override
@@ -174,10 +175,10 @@ public final class SimulatedProcess implements EventLoop {
 
   /** Runs a network event now, or in arrival order after a pause. */
   void deliver(Runnable input) {
-    dispatch(input, deferredInputs);
+    dispatchTask(input, deferredInputs);
   }
 
-  private void dispatch(Runnable task, ArrayDeque<Runnable> deferred) {
+  private void dispatchTask(Runnable task, ArrayDeque<Runnable> deferred) {
     if (isRunning() && deferred.isEmpty()) {
       runEvent(task);
     } else if (alive) {
@@ -243,7 +244,7 @@ public final class SimulatedProcess implements EventLoop {
 
     @Override
     public void run() {
-      dispatch(
+      dispatchTask(
           () -> {
             if (!cancelled) {
               task.run();

@@ -89,19 +89,19 @@ public final class ListProgram implements ShardProgram {
       int key = operation.key();
       switch (operation.kind()) {
         case SCAN, SCAN_DESCENDING -> {
-          return scan(operation, lastKey);
+          return scanRows(operation, lastKey);
         }
         case GET -> readRow(key, view::get);
         case LOCK -> readRow(key, view::getForUpdate);
-        case APPEND -> append(key, readRow(key, view::getForUpdate), firstWriteId);
-        case GET_AND_APPEND -> append(key, readRow(key, view::get), firstWriteId);
-        case GUARD -> guard(key);
+        case APPEND -> appendWriteId(key, readRow(key, view::getForUpdate), firstWriteId);
+        case GET_AND_APPEND -> appendWriteId(key, readRow(key, view::get), firstWriteId);
+        case GUARD -> checkGuard(key);
         case FAIL -> throw REQUESTED_ERROR.toException("the workload requested this failure");
       }
       return NO_KEY;
     }
 
-    private byte[] scan(Operation operation, byte[] lastKey) {
+    private byte[] scanRows(Operation operation, byte[] lastKey) {
       boolean descending = operation.kind() == Operation.Kind.SCAN_DESCENDING;
       byte[] start = encodeKey(operation.key(), 0);
       byte[] end = encodeKey(operation.endKey(), 0);
@@ -134,7 +134,7 @@ public final class ListProgram implements ShardProgram {
       return found;
     }
 
-    private void append(int key, byte @Nullable [] oldValue, int firstWriteId) {
+    private void appendWriteId(int key, byte @Nullable [] oldValue, int firstWriteId) {
       byte[] value = ListValue.append(oldValue, firstWriteId + operationIndex);
       int slot = key % 2 * (value.length / Integer.BYTES % 2);
       view.put(encodeKey(key, slot), value);
@@ -143,7 +143,7 @@ public final class ListProgram implements ShardProgram {
       }
     }
 
-    private void guard(int key) {
+    private void checkGuard(int key) {
       byte[] value = readRow(key, view::get);
       if (value != null) {
         view.requireValue(encodeKey(key, 0), value);

@@ -53,7 +53,9 @@ final class SessionRun {
       case CUT -> handleOpened(cluster.openCut(plan.token(), plan.limitNanos()));
       case LONG_SNAPSHOT ->
           cluster.openLongSnapshot(
-              plan.token(), plan.limitNanos(), createCallback(this::handleOpened, this::finish));
+              plan.token(),
+              plan.limitNanos(),
+              createCallback(this::handleOpened, this::finishSession));
       case AUTOCOMMIT, COMMIT, ROLLBACK ->
           handleOpened(cluster.beginTransaction(plan.token(), plan.limitNanos()));
     }
@@ -78,15 +80,15 @@ final class SessionRun {
       gateway.process().schedule(statement.delayNanos(), () -> startStatement(statement));
     } else if (plan.mode() == Mode.COMMIT && !interrupted) {
       record.outcome = Outcome.UNKNOWN;
-      getTransaction().commit(createCallback(this::handleCommitted, this::finish));
+      getTransaction().commit(createCallback(this::handleCommitted, this::finishSession));
     } else {
-      finish(interrupted ? createInterruption() : null);
+      finishSession(interrupted ? createInterruption() : null);
     }
   }
 
   private void startStatement(Statement statement) {
     if (interrupted) {
-      finish(createInterruption());
+      finishSession(createInterruption());
       return;
     }
     StatementRun run = new StatementRun(record, statement, nextWriteId, scheduler.getTime());
@@ -122,7 +124,7 @@ final class SessionRun {
                   && transaction.isActive()) {
                 rollBackStatement(run, savepoint);
               } else {
-                finish(error);
+                finishSession(error);
               }
             });
     if (commits) {
@@ -142,10 +144,10 @@ final class SessionRun {
   private void handleCommitted(long position) {
     record.outcome = Outcome.COMMITTED;
     record.position = position;
-    finish(null);
+    finishSession(null);
   }
 
-  private void finish(@Nullable DatabaseException error) {
+  private void finishSession(@Nullable DatabaseException error) {
     record.endTime = scheduler.getTime();
     record.error = error;
     if (error != null) {

@@ -36,12 +36,12 @@ final class SimulatedNetworkTest {
   @Test
   void shortPartitionDelaysMessagesAndKeepsTheirOrder() {
     Cancellable partition = network.partition((_, _) -> true);
-    send("1", "2");
+    sendMessage("1", "2");
     scheduler.runFor(SECONDS.toNanos(1));
     assertThat(serverEvents).isEmpty();
 
     partition.cancel();
-    send("3", "4");
+    sendMessage("3", "4");
     scheduler.runFor(SECONDS.toNanos(10));
     assertThat(serverEvents).containsExactly("1", "2", "3", "4");
   }
@@ -49,7 +49,7 @@ final class SimulatedNetworkTest {
   @Test
   void longOneWayPartitionClosesBothEndsOnce() {
     Cancellable partition = network.partition((sender, _) -> sender.getId().equals("client"));
-    send("1");
+    sendMessage("1");
     scheduler.runFor(SECONDS.toNanos(3));
     partition.cancel();
     scheduler.runFor(SECONDS.toNanos(10));
@@ -60,7 +60,7 @@ final class SimulatedNetworkTest {
   @Test
   void pausedProcessReadsBufferedMessagesAfterItsPeerGaveUp() {
     server.pause();
-    send("1");
+    sendMessage("1");
     scheduler.runFor(SECONDS.toNanos(5));
     assertThat(clientEvents).containsExactly("close");
     assertThat(serverEvents).isEmpty();
@@ -88,16 +88,16 @@ final class SimulatedNetworkTest {
   @Test
   void stallSuspendsAnEventBetweenTwoSends() {
     client.execute(() -> {
-      send("1");
+      sendMessage("1");
       client.stall(SECONDS.toNanos(1));
       assertThat(serverEvents).containsExactly("1");
-      send("2");
+      sendMessage("2");
     });
     scheduler.runFor(SECONDS.toNanos(3));
     assertThat(serverEvents).containsExactly("1", "2");
   }
 
-  private void send(String... texts) {
+  private void sendMessage(String... texts) {
     for (String text : texts) {
       connection.send(writer -> writer.writeString(text));
     }

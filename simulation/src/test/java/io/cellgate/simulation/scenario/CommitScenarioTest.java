@@ -31,7 +31,7 @@ final class CommitScenarioTest extends Scenario {
   @ParameterizedTest
   @CsvSource({"EXECUTE, 2, 0", "PREPARE, 1, 0", "PREPARE, 2, 1", "RESOLVE, 1, 1", "RESOLVE, 2, 1"})
   void participantsFinishWithoutTheirRouter(CommitStep step, int count, int expectedWriteCount) {
-    strikeAt(step, count, SimulatedProcess::kill);
+    injectFaultAt(step, count, SimulatedProcess::kill);
     start("a", planWrite(X, Y));
     runForMillis(500);
 
@@ -44,7 +44,7 @@ final class CommitScenarioTest extends Scenario {
   void recordMissingOnALaggingCopyIsNotAnAbort() {
     cluster.getCopies(1).forEach(copy -> delayApply(copy, 3));
     runForMillis(100);
-    strikeAt(CommitStep.PREPARE, 2, SimulatedProcess::kill);
+    injectFaultAt(CommitStep.PREPARE, 2, SimulatedProcess::kill);
     start("a", planWrite(X, Y));
     runForMillis(2500);
     assertThat(getRouter("a").findGateway()).isNull();
@@ -56,7 +56,7 @@ final class CommitScenarioTest extends Scenario {
   /** CockroachDB advisory 131639. */
   @Test
   void outcomeOutlivesItsRetentionWhileAParticipantCannotResolve() {
-    strikeAt(CommitStep.RESOLVE, 1, _ -> cluster.getCopies(1).forEach(Member::losePower));
+    injectFaultAt(CommitStep.RESOLVE, 1, _ -> cluster.getCopies(1).forEach(Member::losePower));
     assertThat(run("a", planWrite(X, Y)).getOutcome()).isEqualTo(Outcome.COMMITTED);
     for (int second = 0; second < 30; second++) {
       run("a", planWrite(new Row(0, 2)));
@@ -71,7 +71,7 @@ final class CommitScenarioTest extends Scenario {
   @Test
   void routerThatHearsNoAnswerDoesNotRollBack() {
     Machine router = getRouter("a").getMachine();
-    strikeAt(
+    injectFaultAt(
         CommitStep.PREPARE,
         2,
         _ -> addFault(cluster.getNetwork().partition((_, receiver) -> receiver.equals(router))));
@@ -99,7 +99,7 @@ final class CommitScenarioTest extends Scenario {
   /** cockroachdb/cockroach#62810. */
   @Test
   void prepareAfterTheFenceCannotReviveTheTransaction() {
-    strikeAt(CommitStep.PREPARE, 1, router -> router.stall(MILLISECONDS.toNanos(1500)));
+    injectFaultAt(CommitStep.PREPARE, 1, router -> router.stall(MILLISECONDS.toNanos(1500)));
 
     assertThat(run("a", planWrite(X, Y)).getOutcome()).isEqualTo(Outcome.NOT_COMMITTED);
     assertThat(countCommittedWrites(X, Y)).containsExactly(0, 0);
@@ -107,7 +107,7 @@ final class CommitScenarioTest extends Scenario {
 
   @Test
   void routerThatWakesAfterTheHorizonDoesNotReportARollback() {
-    strikeAt(CommitStep.PREPARE, 2, router -> router.stall(SECONDS.toNanos(25)));
+    injectFaultAt(CommitStep.PREPARE, 2, router -> router.stall(SECONDS.toNanos(25)));
     SessionRecord write = start("a", planWrite(X, Y));
     runForMillis(26_000);
     simulation.waitForSessions();
@@ -140,7 +140,7 @@ final class CommitScenarioTest extends Scenario {
   @Test
   void inDoubtTransactionBlocksOnlyItsOwnRows() {
     Row otherRow = new Row(0, 2);
-    strikeAt(CommitStep.PREPARE, 2, _ -> cluster.getCopies(1).forEach(Member::losePower));
+    injectFaultAt(CommitStep.PREPARE, 2, _ -> cluster.getCopies(1).forEach(Member::losePower));
     start("a", planWrite(X, Y));
     runForMillis(6000);
     long token = run("b", planWrite(otherRow)).getPosition();
@@ -155,7 +155,7 @@ final class CommitScenarioTest extends Scenario {
     Row lastRow = new Row(0, 8);
     run("a", planWrite(X));
     // Shard 1 prepares 500 ms after shard 0, so the commit is far above shard 0's PREPARE.
-    strikeAt(CommitStep.PREPARE, 1, router -> router.stall(MILLISECONDS.toNanos(500)));
+    injectFaultAt(CommitStep.PREPARE, 1, router -> router.stall(MILLISECONDS.toNanos(500)));
     SessionRecord write = commitAndKeepInDoubt(lastRow);
     runForMillis(5500);
 

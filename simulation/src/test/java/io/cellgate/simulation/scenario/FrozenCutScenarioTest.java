@@ -26,7 +26,7 @@ class FrozenCutScenarioTest extends Scenario {
     long position = run("a", planWrite(X, Y)).getPosition();
     run("a", planWrite(X, Y));
     byte[] expected = getOutput(readDirectly(replica, position, Request.Pin.UNCHECKED));
-    assertThat(freeze(replica, position)).isInstanceOf(Reply.Reached.class);
+    assertThat(freezeCut(replica, position)).isInstanceOf(Reply.Reached.class);
 
     replica.losePower();
     replica.start();
@@ -44,7 +44,7 @@ class FrozenCutScenarioTest extends Scenario {
     replica.getData().engine().setFull(true);
     addFault(() -> replica.getData().engine().setFull(false));
 
-    assertRefused(freeze(replica, position), "its disk is full");
+    assertRefused(freezeCut(replica, position), "its disk is full");
     assertThat(readDirectly(replica, position, Request.Pin.UNCHECKED))
         .isInstanceOf(Reply.Rows.class);
   }
@@ -52,7 +52,7 @@ class FrozenCutScenarioTest extends Scenario {
   @Test
   void primaryServesNoExport() {
     SimulatedNode primary = getCopy(0, 0);
-    assertThat(freeze(primary, run("a", planWrite(X)).getPosition()))
+    assertThat(freezeCut(primary, run("a", planWrite(X)).getPosition()))
         .isInstanceOf(Reply.Reached.class);
 
     assertRefused(callDirectly(primary, SCAN), "is a primary");
@@ -60,7 +60,7 @@ class FrozenCutScenarioTest extends Scenario {
 
   @Test
   void exportYieldsWhileTheCopyIsBehind() {
-    freeze(replica, run("a", planWrite(X)).getPosition());
+    freezeCut(replica, run("a", planWrite(X)).getPosition());
     delayApply(replica, 20);
     runForMillis(2000);
 
@@ -70,7 +70,7 @@ class FrozenCutScenarioTest extends Scenario {
     assertThat(callDirectly(replica, SCAN)).isInstanceOf(Reply.Rows.class);
   }
 
-  private Reply freeze(SimulatedNode copy, long position) {
+  private Reply freezeCut(SimulatedNode copy, long position) {
     return callDirectly(
         copy,
         new Request.Freeze(

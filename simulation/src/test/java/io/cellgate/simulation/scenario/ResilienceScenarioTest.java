@@ -38,8 +38,8 @@ class ResilienceScenarioTest extends Scenario {
             60,
             round -> {
               if (round == 20) {
-                drain(firstPrimary);
-                drain(secondPrimary);
+                drainCopy(firstPrimary);
+                drainCopy(secondPrimary);
               }
               // Both orders, so that each primary has transactions that still need the other one.
               Row first = new Row(round % 2, round % 18);
@@ -56,7 +56,7 @@ class ResilienceScenarioTest extends Scenario {
   void idleTransactionDelaysATransferForALimitedTime() {
     SessionRecord idle = start("c", planTwoWrites(X, new Row(0, 1), SECONDS.toNanos(10)));
     runForMillis(500);
-    drain(getCopy(0, 0));
+    drainCopy(getCopy(0, 0));
     runForMillis(500);
 
     assertThat(getDurationMillis(run("c", planWrite(new Row(0, 2))))).isLessThan(200);
@@ -113,7 +113,7 @@ class ResilienceScenarioTest extends Scenario {
     return sessions;
   }
 
-  private void drain(SimulatedNode copy) {
+  private void drainCopy(SimulatedNode copy) {
     copy.execute(node -> node.setDraining(true));
     addFault(() -> copy.execute(node -> node.setDraining(false)));
   }

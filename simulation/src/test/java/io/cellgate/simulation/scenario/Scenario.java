@@ -145,7 +145,7 @@ abstract class Scenario {
                     && (sender.equals(copy.getMachine()) || receiver.equals(copy.getMachine()))));
   }
 
-  void strikeAt(CommitStep step, int count, Consumer<SimulatedProcess> action) {
+  void injectFaultAt(CommitStep step, int count, Consumer<SimulatedProcess> action) {
     addFault(step.trigger(cluster.getNetwork(), count, action));
   }
 

@@ -160,7 +160,7 @@ public final class AutoIncrementAllocator {
         }
       }
       if (previous == UNAVAILABLE) {
-        reserve(request, size);
+        sendReservation(request, size);
       } else {
         completeRequest(request, previous);
       }
@@ -190,7 +190,7 @@ public final class AutoIncrementAllocator {
           Math.min(rangeSize, getMaxValue(request.table().definition()) >> RANGE_FRACTION_BITS));
     }
 
-    private void reserve(Request request, long size) {
+    private void sendReservation(Request request, long size) {
       long tableId = request.table().definition().id();
       ByteWriter arguments = new ByteWriter();
       request.table().getGuard().writeTo(arguments);

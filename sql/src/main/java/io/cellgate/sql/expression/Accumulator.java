@@ -66,7 +66,7 @@ public final class Accumulator {
     if (distinctValues != null) {
       count = 0;
       combined = null;
-      distinctValues.values().forEach(value -> combine(value, 1));
+      distinctValues.values().forEach(value -> combineValue(value, 1));
     }
     return switch (aggregate.function()) {
       case COUNT -> count;
@@ -85,7 +85,7 @@ public final class Accumulator {
       return;
     }
     if (distinctValues == null) {
-      combine(value, rowCount);
+      combineValue(value, rowCount);
       return;
     }
     ByteWriter key = new ByteWriter();
@@ -95,7 +95,7 @@ public final class Accumulator {
     }
   }
 
-  private void combine(Object value, long rowCount) {
+  private void combineValue(Object value, long rowCount) {
     count += rowCount;
     combined =
         switch (aggregate.function()) {
@@ -107,8 +107,8 @@ public final class Accumulator {
                     : Numbers.toDecimal(value);
             yield combined == null ? number : number.add((BigDecimal) combined);
           }
-          case MIN -> combined == null || compare(value, combined) < 0 ? value : combined;
-          case MAX -> combined == null || compare(value, combined) > 0 ? value : combined;
+          case MIN -> combined == null || compareValues(value, combined) < 0 ? value : combined;
+          case MAX -> combined == null || compareValues(value, combined) > 0 ? value : combined;
         };
   }
 
@@ -125,7 +125,7 @@ public final class Accumulator {
     return result;
   }
 
-  private int compare(Object left, Object right) {
+  private int compareValues(Object left, Object right) {
     return Values.compareOperands(aggregate.argument().type(), left, right);
   }
 }

@@ -44,7 +44,7 @@ final class Logic {
       Object right = call.evaluateOperand(1, row, parameters);
       return right == null
           ? null
-          : Values.fromBoolean(acceptsOrder.test(compare(call, left, right)));
+          : Values.fromBoolean(acceptsOrder.test(compareValues(call, left, right)));
     };
   }
 
@@ -54,7 +54,7 @@ final class Logic {
     return Values.fromBoolean(
         (left == null || right == null)
             ? Objects.equals(left, right)
-            : compare(call, left, right) == 0);
+            : compareValues(call, left, right) == 0);
   }
 
   static @Nullable Object evaluateIn(Call call, Row row, @Nullable Object[] parameters) {
@@ -67,7 +67,7 @@ final class Logic {
       Object candidate = call.evaluateOperand(index, row, parameters);
       if (candidate == null) {
         hasNull = true;
-      } else if (compare(call, value, candidate) == 0) {
+      } else if (compareValues(call, value, candidate) == 0) {
         return Values.fromBoolean(true);
       }
     }
@@ -131,7 +131,7 @@ final class Logic {
     return extreme;
   }
 
-  private static int compare(Call call, Object left, Object right) {
+  private static int compareValues(Call call, Object left, Object right) {
     return Values.compareOperands(call.getOperandType(0), left, right);
   }
 }

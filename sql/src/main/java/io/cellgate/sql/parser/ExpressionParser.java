@@ -36,27 +36,27 @@ final class ExpressionParser {
 
   private static final Map<String, Infix> BINARY_OPERATORS =
       Map.ofEntries(
-          define("XOR", Precedence.XOR, BinaryOperator.XOR),
-          define("=", Precedence.COMPARISON, BinaryOperator.EQUAL),
-          define("<=>", Precedence.COMPARISON, BinaryOperator.NULL_SAFE_EQUAL),
-          define("<>", Precedence.COMPARISON, BinaryOperator.NOT_EQUAL),
-          define("!=", Precedence.COMPARISON, BinaryOperator.NOT_EQUAL),
-          define("<", Precedence.COMPARISON, BinaryOperator.LESS),
-          define("<=", Precedence.COMPARISON, BinaryOperator.LESS_OR_EQUAL),
-          define(">", Precedence.COMPARISON, BinaryOperator.GREATER),
-          define(">=", Precedence.COMPARISON, BinaryOperator.GREATER_OR_EQUAL),
-          define("|", Precedence.BIT_OR, BinaryOperator.BIT_OR),
-          define("&", Precedence.BIT_AND, BinaryOperator.BIT_AND),
-          define("<<", Precedence.SHIFT, BinaryOperator.SHIFT_LEFT),
-          define(">>", Precedence.SHIFT, BinaryOperator.SHIFT_RIGHT),
-          define("+", Precedence.ADDITION, BinaryOperator.ADD),
-          define("-", Precedence.ADDITION, BinaryOperator.SUBTRACT),
-          define("*", Precedence.MULTIPLICATION, BinaryOperator.MULTIPLY),
-          define("/", Precedence.MULTIPLICATION, BinaryOperator.DIVIDE),
-          define("DIV", Precedence.MULTIPLICATION, BinaryOperator.INTEGER_DIVIDE),
-          define("%", Precedence.MULTIPLICATION, BinaryOperator.MODULO),
-          define("MOD", Precedence.MULTIPLICATION, BinaryOperator.MODULO),
-          define("^", Precedence.BIT_XOR, BinaryOperator.BIT_XOR));
+          defineOperator("XOR", Precedence.XOR, BinaryOperator.XOR),
+          defineOperator("=", Precedence.COMPARISON, BinaryOperator.EQUAL),
+          defineOperator("<=>", Precedence.COMPARISON, BinaryOperator.NULL_SAFE_EQUAL),
+          defineOperator("<>", Precedence.COMPARISON, BinaryOperator.NOT_EQUAL),
+          defineOperator("!=", Precedence.COMPARISON, BinaryOperator.NOT_EQUAL),
+          defineOperator("<", Precedence.COMPARISON, BinaryOperator.LESS),
+          defineOperator("<=", Precedence.COMPARISON, BinaryOperator.LESS_OR_EQUAL),
+          defineOperator(">", Precedence.COMPARISON, BinaryOperator.GREATER),
+          defineOperator(">=", Precedence.COMPARISON, BinaryOperator.GREATER_OR_EQUAL),
+          defineOperator("|", Precedence.BIT_OR, BinaryOperator.BIT_OR),
+          defineOperator("&", Precedence.BIT_AND, BinaryOperator.BIT_AND),
+          defineOperator("<<", Precedence.SHIFT, BinaryOperator.SHIFT_LEFT),
+          defineOperator(">>", Precedence.SHIFT, BinaryOperator.SHIFT_RIGHT),
+          defineOperator("+", Precedence.ADDITION, BinaryOperator.ADD),
+          defineOperator("-", Precedence.ADDITION, BinaryOperator.SUBTRACT),
+          defineOperator("*", Precedence.MULTIPLICATION, BinaryOperator.MULTIPLY),
+          defineOperator("/", Precedence.MULTIPLICATION, BinaryOperator.DIVIDE),
+          defineOperator("DIV", Precedence.MULTIPLICATION, BinaryOperator.INTEGER_DIVIDE),
+          defineOperator("%", Precedence.MULTIPLICATION, BinaryOperator.MODULO),
+          defineOperator("MOD", Precedence.MULTIPLICATION, BinaryOperator.MODULO),
+          defineOperator("^", Precedence.BIT_XOR, BinaryOperator.BIT_XOR));
 
   private final Tokens tokens;
   private final DepthLimit depthLimit;
@@ -100,7 +100,7 @@ final class ExpressionParser {
 
   private Expression parseChain(Precedence floor) {
     boolean negated = floor.compareTo(Precedence.NOT) <= 0 && tokens.accept("NOT");
-    Expression left = negated ? negate(parseAbove(Precedence.NOT)) : parsePrefixed();
+    Expression left = negated ? negateCondition(parseAbove(Precedence.NOT)) : parsePrefixed();
     Precedence ceiling = negated ? Precedence.NOT : Precedence.UNARY;
     for (Precedence next = getNextPrecedence();
         next.compareTo(floor) > 0 && next.compareTo(ceiling) <= 0;
@@ -140,10 +140,10 @@ final class ExpressionParser {
           : new Expression.And(List.copyOf(terms));
     }
     if (precedence == Precedence.PREDICATE) {
-      return tokens.accept("NOT") ? negate(parsePredicate(left)) : parsePredicate(left);
+      return tokens.accept("NOT") ? negateCondition(parsePredicate(left)) : parsePredicate(left);
     }
     if (tokens.accept("IS")) {
-      return tokens.accept("NOT") ? negate(parseTruthTest(left)) : parseTruthTest(left);
+      return tokens.accept("NOT") ? negateCondition(parseTruthTest(left)) : parseTruthTest(left);
     }
     BinaryOperator operator = requireNonNull(BINARY_OPERATORS.get(tokens.advance())).operator();
     if (tokens.isAt("ALL", "(") || tokens.isAt("ANY", "(") || tokens.isAt("SOME", "(")) {
@@ -200,7 +200,7 @@ final class ExpressionParser {
       return new Expression.Unary(UnaryOperator.BIT_NOT, parseUnary());
     }
     if (tokens.accept("!")) {
-      return negate(parseUnary());
+      return negateCondition(parseUnary());
     }
     if (tokens.acceptAny("BINARY", "_BINARY")) {
       return new Expression.Cast(parseUnary(), TypeParser.createType("BINARY"));
@@ -213,11 +213,11 @@ final class ExpressionParser {
     return operand;
   }
 
-  private static Expression negate(Expression operand) {
+  private static Expression negateCondition(Expression operand) {
     return new Expression.Unary(UnaryOperator.NOT, operand);
   }
 
-  private static Map.Entry<String, Infix> define(
+  private static Map.Entry<String, Infix> defineOperator(
       String keyword, Precedence precedence, BinaryOperator operator) {
     return Map.entry(keyword, new Infix(precedence, operator));
   }

@@ -111,7 +111,7 @@ final class Lexer {
       end = start;
       return TokenType.END;
     }
-    int first = peek(start);
+    int first = peekByte(start);
     if (WORD_BYTES[first]) {
       if (afterDot) {
         end = skipWord(start);
@@ -133,29 +133,29 @@ final class Lexer {
         return TokenType.SEMICOLON;
       }
       case '.' -> {
-        if (!adjacentToName && isDigit(peek(end))) {
+        if (!adjacentToName && isDigit(peekByte(end))) {
           return scanNumber();
         }
       }
       case '<' -> {
-        if (accept('=')) {
-          accept('>');
-        } else if (!accept('>')) {
-          accept('<');
+        if (acceptCharacter('=')) {
+          acceptCharacter('>');
+        } else if (!acceptCharacter('>')) {
+          acceptCharacter('<');
         }
       }
       case '>' -> {
-        if (!accept('=')) {
-          accept('>');
+        if (!acceptCharacter('=')) {
+          acceptCharacter('>');
         }
       }
       case '-' -> {
-        if (accept('>')) {
-          accept('>');
+        if (acceptCharacter('>')) {
+          acceptCharacter('>');
         }
       }
-      case '!', ':' -> accept('=');
-      case '|', '&', '@' -> accept(first);
+      case '!', ':' -> acceptCharacter('=');
+      case '|', '&', '@' -> acceptCharacter(first);
       case '(', ')', ',', '=', '*', '+', '/', '%', '^', '~', '?', '{', '}' -> {}
       default -> throw createSyntaxError(start, "unexpected character");
     }
@@ -166,7 +166,7 @@ final class Lexer {
     end = skipWord(start);
     int prefix = text[start] | 0x20;
     if (end - start == 1
-        && peek(end) == '\''
+        && peekByte(end) == '\''
         && (prefix == 'x' || prefix == 'b' || prefix == 'n')) {
       end = prefix == 'n' ? skipStrings(end) : skipQuoted(end);
       return prefix == 'n'
@@ -175,7 +175,7 @@ final class Lexer {
     }
     if (text[start] == '_' && Literals.isIntroducer(text, start, end)) {
       int next = skipWhitespace(end);
-      if (isStringQuote(peek(next))) {
+      if (isStringQuote(peekByte(next))) {
         end = skipStrings(next);
         return TokenType.STRING;
       }
@@ -186,18 +186,18 @@ final class Lexer {
   private TokenType scanNumber() {
     end = skipDigits(start);
     TokenType numberType = TokenType.INTEGER;
-    if (accept('.')) {
+    if (acceptCharacter('.')) {
       end = skipDigits(end);
       numberType = TokenType.DECIMAL;
     }
-    if ((peek(end) | 0x20) == 'e') {
-      int exponent = peek(end + 1) == '+' || peek(end + 1) == '-' ? end + 2 : end + 1;
-      if (isDigit(peek(exponent))) {
+    if ((peekByte(end) | 0x20) == 'e') {
+      int exponent = peekByte(end + 1) == '+' || peekByte(end + 1) == '-' ? end + 2 : end + 1;
+      if (isDigit(peekByte(exponent))) {
         end = skipDigits(exponent);
         return TokenType.DOUBLE;
       }
     }
-    if (numberType == TokenType.DECIMAL || !WORD_BYTES[peek(end)]) {
+    if (numberType == TokenType.DECIMAL || !WORD_BYTES[peekByte(end)]) {
       return numberType;
     }
     end = skipWord(end);
@@ -218,7 +218,7 @@ final class Lexer {
   private int skipStrings(int quoteOffset) {
     int stringEnd = skipQuoted(quoteOffset);
     for (int next = skipWhitespace(stringEnd);
-        isStringQuote(peek(next));
+        isStringQuote(peekByte(next));
         next = skipWhitespace(stringEnd)) {
       stringEnd = skipQuoted(next);
     }
@@ -229,7 +229,7 @@ final class Lexer {
     byte quote = text[quoteOffset];
     for (int offset = quoteOffset + 1; offset < textEnd; offset++) {
       if (text[offset] == quote) {
-        if (peek(++offset) != quote) {
+        if (peekByte(++offset) != quote) {
           return offset;
         }
       } else if (text[offset] == '\\' && quote != '`') {
@@ -251,27 +251,28 @@ final class Lexer {
   }
 
   private int skipComment(int offset) {
-    int first = peek(offset);
+    int first = peekByte(offset);
     if (first > '/') {
       return offset;
     }
-    if (first == '#' || (first == '-' && peek(offset + 1) == '-' && peek(offset + 2) <= ' ')) {
+    if (first == '#'
+        || (first == '-' && peekByte(offset + 1) == '-' && peekByte(offset + 2) <= ' ')) {
       int lineEnd = offset;
       while (lineEnd < textEnd && text[lineEnd] != '\n') {
         lineEnd++;
       }
       return lineEnd;
     }
-    if (inVersionedComment && first == '*' && peek(offset + 1) == '/') {
+    if (inVersionedComment && first == '*' && peekByte(offset + 1) == '/') {
       inVersionedComment = false;
       return offset + 2;
     }
-    return first == '/' && peek(offset + 1) == '*' ? skipBlockComment(offset) : offset;
+    return first == '/' && peekByte(offset + 1) == '*' ? skipBlockComment(offset) : offset;
   }
 
   private int skipBlockComment(int offset) {
     int body = offset + 3;
-    if (peek(offset + 2) == '!') {
+    if (peekByte(offset + 2) == '!') {
       int digitCount = skipDigits(body) - body;
       if (digitCount < 5
           || (digitCount == 5
@@ -310,14 +311,14 @@ final class Lexer {
 
   private int skipDigits(int from) {
     int offset = from;
-    while (isDigit(peek(offset))) {
+    while (isDigit(peekByte(offset))) {
       offset++;
     }
     return offset;
   }
 
-  private boolean accept(int expected) {
-    boolean found = peek(end) == expected;
+  private boolean acceptCharacter(int expected) {
+    boolean found = peekByte(end) == expected;
     if (found) {
       end++;
     }
@@ -325,7 +326,7 @@ final class Lexer {
   }
 
   /** Returns the unsigned byte at {@code offset}, or 0 past the end. */
-  private int peek(int offset) {
+  private int peekByte(int offset) {
     return offset < textEnd ? text[offset] & 0xFF : 0;
   }
 

@@ -63,7 +63,7 @@ final class Literals {
         if (escaped == '%' || escaped == '_') {
           content[length++] = '\\';
         }
-        content[length++] = unescape(escaped);
+        content[length++] = unescapeCharacter(escaped);
       } else if (next != quote) {
         content[length++] = next;
       } else if (offset + 1 < end && text[offset + 1] == quote) {
@@ -75,7 +75,7 @@ final class Literals {
     return length == content.length ? content : Arrays.copyOf(content, length);
   }
 
-  private static byte unescape(byte escaped) {
+  private static byte unescapeCharacter(byte escaped) {
     return switch (escaped) {
       case '0' -> 0;
       case 'b' -> '\b';

@@ -102,29 +102,29 @@ final class Tokens {
   }
 
   TokenType getType() {
-    return peek(0).type();
+    return peekToken(0).type();
   }
 
   TokenType getType(int distance) {
-    return peek(distance).type();
+    return peekToken(distance).type();
   }
 
   /** Returns the current word or symbol in upper case, or an empty string for other tokens. */
   String getKeyword() {
-    return peek(0).keyword();
+    return peekToken(0).keyword();
   }
 
   String getKeyword(int distance) {
-    return peek(distance).keyword();
+    return peekToken(distance).keyword();
   }
 
   boolean isAfterComment() {
-    return peek(0).afterComment();
+    return peekToken(0).afterComment();
   }
 
   /** Returns whether nothing separates the current token from the previous one. */
   boolean isAdjacent() {
-    return peek(0).start() == peek(-1).end();
+    return peekToken(0).start() == peekToken(-1).end();
   }
 
   /** Returns whether the next tokens are {@code keywords}. */
@@ -205,7 +205,7 @@ final class Tokens {
 
   /** Reads any word, a quoted identifier or a string. */
   String readName() {
-    Token token = peek(0);
+    Token token = peekToken(0);
     if (token.type() == TokenType.STRING) {
       return readString();
     }
@@ -229,7 +229,7 @@ final class Tokens {
 
   /** Reads a literal or a parameter. Returns null if neither is next. */
   @Nullable Expression acceptValue() {
-    Token token = peek(0);
+    Token token = peekToken(0);
     if (token.parameterIndex() != NOT_A_PARAMETER) {
       index++;
       return new Expression.Parameter(token.parameterIndex());
@@ -239,7 +239,7 @@ final class Tokens {
 
   /** Reads a literal whose value becomes part of the syntax tree. */
   Literal readConstant(TokenType expectedType) {
-    Token token = peek(0);
+    Token token = peekToken(0);
     if (token.type() != expectedType) {
       throw createError("a literal of type " + expectedType);
     }
@@ -258,7 +258,7 @@ final class Tokens {
   long readInteger(long maxValue) {
     Literal literal = readConstant(TokenType.INTEGER);
     if (literal.kind() != Literal.Kind.INTEGER || literal.getLong() > maxValue) {
-      throw lexer.createSyntaxError(peek(-1).start(), "expected an integer up to " + maxValue);
+      throw lexer.createSyntaxError(peekToken(-1).start(), "expected an integer up to " + maxValue);
     }
     return literal.getLong();
   }
@@ -313,10 +313,10 @@ final class Tokens {
   }
 
   DatabaseException createSyntaxError(String reason) {
-    return lexer.createSyntaxError(peek(0).start(), reason);
+    return lexer.createSyntaxError(peekToken(0).start(), reason);
   }
 
-  private Token peek(int distance) {
+  private Token peekToken(int distance) {
     return tokens.get(Math.min(index + distance, tokens.size() - 1));
   }
 

@@ -159,8 +159,8 @@ final class TestDatabase implements StatementEnvironment {
         }
         assertThat(
                 table.indexes().stream()
-                    .flatMap(index -> format(selectIndex(entries, table, index))))
-            .containsExactlyElementsOf(format(expected).toList());
+                    .flatMap(index -> formatEntries(selectIndex(entries, table, index))))
+            .containsExactlyElementsOf(formatEntries(expected).toList());
       }
     }
   }
@@ -170,7 +170,7 @@ final class TestDatabase implements StatementEnvironment {
     return KeyRange.ofPrefix(Keys.getIndexPrefix(table.id(), index.id())).selectFrom(entries);
   }
 
-  private static Stream<String> format(Map<byte[], byte[]> entries) {
+  private static Stream<String> formatEntries(Map<byte[], byte[]> entries) {
     HexFormat hex = HexFormat.of();
     return entries.entrySet().stream()
         .map(entry -> hex.formatHex(entry.getKey()) + "=" + hex.formatHex(entry.getValue()));

@@ -37,7 +37,7 @@ class NormalizerTest {
   @Test
   void extractsValuesButKeepsLiteralsThatDetermineMeaning() {
     NormalizedStatement statement =
-        normalize(
+        normalizeText(
             "SELECT 1, a FROM t WHERE a = 7 AND b = ROUND(c, 2) AND d = 'x' ORDER BY 2 LIMIT 9");
     assertThat(statement.getParameters())
         .containsExactly(Literal.ofLong(7), Literal.ofString("x"), Literal.ofLong(9));
@@ -49,9 +49,11 @@ class NormalizerTest {
   @Test
   void excludesCommentsAndPositionTokenFromShape() {
     NormalizedStatement hinted =
-        normalize("/* trace 1 */ SELECT /*+ POSITION_TOKEN('abc') */ a FROM t WHERE a = 1 -- end");
+        normalizeText(
+            "/* trace 1 */ SELECT /*+ POSITION_TOKEN('abc') */ a FROM t WHERE a = 1 -- end");
     assertThat(hinted.getPositionToken()).isEqualTo("abc");
-    assertThat(hinted.getShape()).isEqualTo(normalize("SELECT a FROM t WHERE a = 22;").getShape());
+    assertThat(hinted.getShape())
+        .isEqualTo(normalizeText("SELECT a FROM t WHERE a = 22;").getShape());
   }
 
   @Test
@@ -67,7 +69,7 @@ class NormalizerTest {
                     "NULL",
                     "18446744073709551615",
                     "1 /*+ MAX_EXECUTION_TIME(5) */")
-                .map(value -> normalize("SELECT a FROM t WHERE a = " + value).getShape()))
+                .map(value -> normalizeText("SELECT a FROM t WHERE a = " + value).getShape()))
         .doesNotContainNull()
         .doesNotHaveDuplicates();
   }
@@ -75,7 +77,7 @@ class NormalizerTest {
   @Test
   void leavesBulkInsertUncached() {
     NormalizedStatement statement =
-        normalize("INSERT INTO t VALUES (1, 'a')" + ", (2, 'b')".repeat(9_999));
+        normalizeText("INSERT INTO t VALUES (1, 'a')" + ", (2, 'b')".repeat(9_999));
     assertThat(statement.getShape()).isNull();
     assertThat(statement.getParameters()).isEmpty();
     assertThat(((Statement.Insert) statement.parse()).rows())
@@ -85,7 +87,7 @@ class NormalizerTest {
 
   @Test
   void rejectsPlaceholderInText() {
-    assertThatThrownBy(() -> normalize("SELECT a FROM t WHERE a = 1 AND b = ?").parse())
+    assertThatThrownBy(() -> normalizeText("SELECT a FROM t WHERE a = 1 AND b = ?").parse())
         .hasMessageContaining("near '?'");
   }
 
@@ -114,7 +116,7 @@ class NormalizerTest {
       NormalizedStatement normalized;
       Statement tree;
       try {
-        normalized = normalize(text);
+        normalized = normalizeText(text);
         tree = normalized.parse();
       } catch (DatabaseException expected) {
         continue;
@@ -164,7 +166,7 @@ class NormalizerTest {
     return List.of(STATEMENTS.get(random.nextInt(STATEMENTS.size())).split(" ", -1));
   }
 
-  private NormalizedStatement normalize(String text) {
+  private NormalizedStatement normalizeText(String text) {
     byte[] bytes = text.getBytes(UTF_8);
     return normalizer.normalize(bytes, 0, bytes.length);
   }

@@ -83,7 +83,7 @@ class KeysTest {
     Object found = KeyBounds.findEqualValue(type, operand);
     if (value != null) {
       boolean isEqual = Values.compareOperands(type, value, operand) == 0;
-      assertThat(found != null && encode(type, found).equals(encode(type, value)))
+      assertThat(found != null && encodeValue(type, found).equals(encodeValue(type, value)))
           .isEqualTo(isEqual);
       if (isEqual) {
         assertThat(ShardHash.getShard(type, found, 256))
@@ -98,7 +98,7 @@ class KeysTest {
     SqlType type =
         Stream.generate(random::nextType).filter(Keys::isDecodable).findFirst().orElseThrow();
     Object value = random.nextValue(type);
-    ByteReader reader = new ByteReader(HexFormat.of().parseHex(encode(type, value)));
+    ByteReader reader = new ByteReader(HexFormat.of().parseHex(encodeValue(type, value)));
     assertThat(Keys.readValue(reader, type)).isEqualTo(value);
     assertThat(reader.getRemaining()).isZero();
   }
@@ -136,11 +136,11 @@ class KeysTest {
   /** These bytes are on users' disks. A failure here needs a new format, not new expectations. */
   @Test
   void storedFormatIsUnchanged() {
-    assertThat(encode(SqlType.BIGINT, -257L)).isEqualTo("7dfeff");
-    assertThat(encode(SqlType.ofDecimal(2), new BigDecimal("2.56"))).isEqualTo("820100");
-    assertThat(encode(SqlType.DOUBLE, 1.0)).isEqualTo("883ff0000000000000");
-    assertThat(encode(SqlType.DATE, LocalDate.of(1970, 1, 2))).isEqualTo("85141dd76000");
-    assertThat(encode(SqlType.BYTES, new byte[] {0, 7})).isEqualTo("0100ff070001");
+    assertThat(encodeValue(SqlType.BIGINT, -257L)).isEqualTo("7dfeff");
+    assertThat(encodeValue(SqlType.ofDecimal(2), new BigDecimal("2.56"))).isEqualTo("820100");
+    assertThat(encodeValue(SqlType.DOUBLE, 1.0)).isEqualTo("883ff0000000000000");
+    assertThat(encodeValue(SqlType.DATE, LocalDate.of(1970, 1, 2))).isEqualTo("85141dd76000");
+    assertThat(encodeValue(SqlType.BYTES, new byte[] {0, 7})).isEqualTo("0100ff070001");
     String allCharacters =
         IntStream.rangeClosed(0, Character.MAX_CODE_POINT)
             .filter(codePoint ->
@@ -150,11 +150,12 @@ class KeysTest {
     assertThat(
             Stream.of(Collation.values())
                 .skip(1)
-                .map(collation -> encode(SqlType.ofString(collation), allCharacters).hashCode()))
+                .map(collation ->
+                    encodeValue(SqlType.ofString(collation), allCharacters).hashCode()))
         .containsExactly(1679852738, 942667762, 470335068, -769200052, 210943944);
   }
 
-  private static String encode(SqlType type, Object value) {
+  private static String encodeValue(SqlType type, Object value) {
     ByteWriter writer = new ByteWriter();
     Keys.appendValue(writer, type, value);
     return HexFormat.of().formatHex(writer.toByteArray());

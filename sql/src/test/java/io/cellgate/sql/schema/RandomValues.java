@@ -30,22 +30,23 @@ final class RandomValues {
   }
 
   SqlType nextType() {
-    Collation collation = choose(List.of(Collation.values()));
+    Collation collation = chooseValue(List.of(Collation.values()));
     int precision = 1 + nextInt(SqlType.MAX_PRECISION);
     return switch (nextInt(6)) {
       case 0 ->
           SqlType.ofInteger(
-              choose(List.of(TypeKind.TINYINT, TypeKind.MEDIUMINT, TypeKind.BIGINT)),
+              chooseValue(List.of(TypeKind.TINYINT, TypeKind.MEDIUMINT, TypeKind.BIGINT)),
               random.nextBoolean());
       case 1 ->
           SqlType.of(
               TypeKind.DECIMAL, precision, nextInt(Math.min(precision, SqlType.MAX_SCALE) + 1));
-      case 2 -> choose(List.of(SqlType.FLOAT, SqlType.DOUBLE));
+      case 2 -> chooseValue(List.of(SqlType.FLOAT, SqlType.DOUBLE));
       case 3 ->
-          choose(List.of(SqlType.DATE, SqlType.ofDateTime(nextInt(7)), SqlType.ofTime(nextInt(7))));
+          chooseValue(
+              List.of(SqlType.DATE, SqlType.ofDateTime(nextInt(7)), SqlType.ofTime(nextInt(7))));
       case 4 -> SqlType.ofString(collation);
       default ->
-          choose(
+          chooseValue(
               List.of(
                   SqlType.BYTES,
                   TypeNames.resolve("BIT", List.of(), false, List.of(), collation),
@@ -72,7 +73,8 @@ final class RandomValues {
     return switch (type.getFamily()) {
       case INTEGER, DECIMAL -> {
         BigDecimal base =
-            choose(List.of(BigDecimal.ZERO, Numbers.getMinimum(type), Numbers.getMaximum(type)));
+            chooseValue(
+                List.of(BigDecimal.ZERO, Numbers.getMinimum(type), Numbers.getMaximum(type)));
         BigInteger digits = new BigInteger(nextInt(random.nextBoolean() ? 4 : 200), random);
         yield base.add(
             new BigDecimal(
@@ -84,8 +86,8 @@ final class RandomValues {
               * (random.nextBoolean() ? 1 : -random.nextDouble());
       case STRING ->
           type.kind() == TypeKind.ENUM
-              ? choose(type.enumValues())
-              : Stream.generate(() -> choose(CHARACTERS))
+              ? chooseValue(type.enumValues())
+              : Stream.generate(() -> chooseValue(CHARACTERS))
                   .limit(nextLength())
                   .collect(Collectors.joining());
       case BYTES -> {
@@ -119,7 +121,7 @@ final class RandomValues {
     return nextInt(30) == 0 ? 245 + nextInt(12) : nextInt(4);
   }
 
-  private <T> T choose(List<T> options) {
+  private <T> T chooseValue(List<T> options) {
     return options.get(nextInt(options.size()));
   }
 }

@@ -68,7 +68,7 @@ final class MemoryView implements ShardView {
   @Override
   public void requireValue(byte[] key, byte[] expectedValue) {
     startOperation("requireValue");
-    if (!Arrays.equals(read(key), expectedValue)) {
+    if (!Arrays.equals(readKey(key), expectedValue)) {
       throw ClusterError.SCHEMA_CHANGED.toException("Table definition has changed");
     }
     guardedKeys.add(key);
@@ -77,32 +77,32 @@ final class MemoryView implements ShardView {
   @Override
   public byte @Nullable [] get(byte[] key) {
     startOperation("get");
-    return read(key);
+    return readKey(key);
   }
 
   @Override
   public byte @Nullable [] getForUpdate(byte[] key) {
     startOperation("getForUpdate");
-    lock(key);
-    return read(key);
+    lockKey(key);
+    return readKey(key);
   }
 
   @Override
   public void put(byte[] key, byte[] value) {
     startOperation("put");
-    write(key, Optional.of(value));
+    writeKey(key, Optional.of(value));
   }
 
   @Override
   public void delete(byte[] key) {
     startOperation("delete");
-    write(key, Optional.empty());
+    writeKey(key, Optional.empty());
   }
 
   @Override
   public void discardRange(KeyRange range) {
     startOperation("discardRange");
-    List.copyOf(shard.getKeys(range)).forEach(key -> write(key, Optional.empty()));
+    List.copyOf(shard.getKeys(range)).forEach(key -> writeKey(key, Optional.empty()));
   }
 
   @Override
@@ -112,19 +112,19 @@ final class MemoryView implements ShardView {
     return new SnapshotCursor(range, descending);
   }
 
-  private byte @Nullable [] read(byte[] key) {
+  private byte @Nullable [] readKey(byte[] key) {
     return writes.containsKey(key) ? writes.get(key).orElse(null) : shard.get(key, snapshot);
   }
 
-  private void write(byte[] key, Optional<byte[]> value) {
-    lock(key);
+  private void writeKey(byte[] key, Optional<byte[]> value) {
+    lockKey(key);
     Optional<byte[]> previous = writes.get(key);
     undoLog.add(
         writes.containsKey(key) ? () -> writes.put(key, previous) : () -> writes.remove(key));
     writes.put(key, value);
   }
 
-  private void lock(byte[] key) {
+  private void lockKey(byte[] key) {
     if (readOnly) {
       throw ClusterError.READ_ONLY_TRANSACTION.toException("Cannot write at a cut");
     }

@@ -36,11 +36,11 @@ final class ClientConnection extends NettyConnection {
     }
     injectLink(peer);
     if (NetUtil.isValidIpV4Address(peer.host()) || NetUtil.isValidIpV6Address(peer.host())) {
-      connect(peer, new InetSocketAddress(peer.host(), peer.port()));
+      connectToAddress(peer, new InetSocketAddress(peer.host(), peer.port()));
     } else {
       RESOLVER.execute(() -> {
         InetSocketAddress address = new InetSocketAddress(peer.host(), peer.port());
-        network.getLoop().execute(() -> connect(peer, address));
+        network.getLoop().execute(() -> connectToAddress(peer, address));
       });
     }
   }
@@ -61,7 +61,7 @@ final class ClientConnection extends NettyConnection {
     completeHandshake();
   }
 
-  private void connect(Peer peer, InetSocketAddress address) {
+  private void connectToAddress(Peer peer, InetSocketAddress address) {
     if (address.isUnresolved()) {
       abort("host '" + peer.host() + "' does not resolve");
     }

@@ -62,9 +62,9 @@ public final class NodeLink implements Connection.Handler {
 
   /** Sends {@code request}. The callback runs once and later, at the latest on disconnection. */
   public void call(Request request, Consumer<Reply> callback) {
-    if (connect()) {
+    if (ensureConnected()) {
       callbacks.put(++lastRequestId, callback);
-      write(lastRequestId, request);
+      writeRequest(lastRequestId, request);
     } else {
       loop.execute(() -> callback.accept(new Reply.Unavailable(false)));
     }
@@ -72,8 +72,8 @@ public final class NodeLink implements Connection.Handler {
 
   /** Sends a request that has no answer. It can be lost. */
   public void send(Request request) {
-    if (connect()) {
-      write(ONE_WAY, request);
+    if (ensureConnected()) {
+      writeRequest(ONE_WAY, request);
     }
   }
 
@@ -127,14 +127,14 @@ public final class NodeLink implements Connection.Handler {
     unanswered.forEach(callback -> callback.accept(new Reply.Unavailable(true)));
   }
 
-  private boolean connect() {
+  private boolean ensureConnected() {
     if (connection == null && !isBackingOff()) {
       connection = network.connect(nodeId, Service.SHARD, this);
     }
     return connection != null;
   }
 
-  private void write(long requestId, Request request) {
+  private void writeRequest(long requestId, Request request) {
     writeFrame(requireNonNull(connection), requestId, clock, request);
   }
 }

@@ -69,7 +69,7 @@ class NettyNetworkTest {
   void deliversMessagesQueuedBeforeTheHandshakeInOrder() throws Exception {
     List<String> messages = List.of("", "first", "x".repeat(20 << 20), "last");
     for (String clientId : List.of("local", "remote")) {
-      connect(createNetwork(1, clientId, SECRET), messages.toArray(String[]::new));
+      openConnection(createNetwork(1, clientId, SECRET), messages.toArray(String[]::new));
       for (String expected : messages) {
         assertThat(clientEvents.take().equals(expected)).isTrue();
       }
@@ -79,33 +79,33 @@ class NettyNetworkTest {
 
   @Test
   void delaysTrafficBetweenSites() throws Exception {
-    Connection connection = connect(createNetwork(1, "remote", SECRET), "handshake");
+    Connection connection = openConnection(createNetwork(1, "remote", SECRET), "handshake");
     clientEvents.take();
     long startNanoTime = System.nanoTime();
-    send(connection, "timed");
+    sendMessage(connection, "timed");
     assertThat(clientEvents.take()).isEqualTo("timed");
     assertThat(System.nanoTime() - startNanoTime).isGreaterThanOrEqualTo(MILLISECONDS.toNanos(40));
   }
 
   @Test
   void partitionStallsUntilSilenceTimeoutWhileIdleLocalConnectionStaysOpen() throws Exception {
-    Connection local = connect(createNetwork(1, "local", SECRET), "handshake");
+    Connection local = openConnection(createNetwork(1, "local", SECRET), "handshake");
     clientEvents.take();
-    Connection remote = connect(createNetwork(1, "remote", SECRET), "handshake");
+    Connection remote = openConnection(createNetwork(1, "remote", SECRET), "handshake");
     clientEvents.take();
     links.setPartitionedSites(Set.of("b"));
-    send(remote, "lost");
+    sendMessage(remote, "lost");
     assertThat(clientEvents.take()).isEqualTo(CLOSED);
     assertThat(failures.take()).contains("silent for 2000 ms");
     assertThat(serverEvents).doesNotContain("remote:lost");
-    send(local, "open");
+    sendMessage(local, "open");
     assertThat(clientEvents.take()).isEqualTo("open");
   }
 
   @Test
   void healedPartitionDeliversHeldMessages() throws Exception {
     links.setPartitionedSites(Set.of("b"));
-    connect(createNetwork(1, "remote", SECRET), "held");
+    openConnection(createNetwork(1, "remote", SECRET), "held");
     assertThat(clientEvents.poll(200, MILLISECONDS)).isNull();
     links.setPartitionedSites(Set.of());
     assertThat(clientEvents.take()).isEqualTo("held");
@@ -113,13 +113,13 @@ class NettyNetworkTest {
 
   @Test
   void pauseOfThisProcessIsNotPeerSilence() throws Exception {
-    Connection connection = connect(createNetwork(1, "local", SECRET), "handshake");
+    Connection connection = openConnection(createNetwork(1, "local", SECRET), "handshake");
     clientEvents.take();
     loop.callAndWait(() -> {
       Thread.sleep(Duration.ofNanos(Connection.SILENCE_TIMEOUT_NANOS).plusMillis(500));
       return 0;
     });
-    send(connection, "open");
+    sendMessage(connection, "open");
     assertThat(clientEvents.take()).isEqualTo("open");
   }
 
@@ -148,7 +148,7 @@ class NettyNetworkTest {
     assertRefused(
         new NettyNetwork(loop, new Membership(1, "copy", stalePeers, SECRET, null, links)),
         "disagree on a replaced node");
-    connect(
+    openConnection(
         new NettyNetwork(loop, new Membership(1, "local", stalePeers, SECRET, null, links)),
         "router");
     assertThat(clientEvents.take()).isEqualTo("router");
@@ -163,13 +163,13 @@ class NettyNetworkTest {
         assertThat(socket.getInputStream().read()).isEqualTo(-1);
       }
     }
-    connect(createNetwork(1, "local", SECRET), "open");
+    openConnection(createNetwork(1, "local", SECRET), "open");
     assertThat(clientEvents.take()).isEqualTo("open");
   }
 
   @Test
   void closesConnectionWhoseQueueExceedsTheLimit() throws Exception {
-    Connection connection = connect(createNetwork(1, "local", SECRET));
+    Connection connection = openConnection(createNetwork(1, "local", SECRET));
     byte[] payload = new byte[1 << 20];
     boolean writable =
         loop.callAndWait(() -> {
@@ -187,7 +187,7 @@ class NettyNetworkTest {
 
   @Test
   void exceptionInHandlerIsFatalAndNoMessageFollows() throws Exception {
-    connect(createNetwork(1, "local", SECRET), "throw", "next");
+    openConnection(createNetwork(1, "local", SECRET), "throw", "next");
     assertThat(fatalErrors.take()).hasMessage("violated invariant");
     assertThat(loop.callAndWait(() -> List.copyOf(serverEvents))).containsExactly("local:throw");
   }
@@ -200,7 +200,7 @@ class NettyNetworkTest {
 
   private void assertRefused(NettyNetwork network, String expectedReason)
       throws InterruptedException {
-    connect(network, "refused");
+    openConnection(network, "refused");
     assertThat(clientEvents.take()).isEqualTo(CLOSED);
     assertThat(failures.take()).contains(expectedReason);
     assertThat(serverEvents).noneMatch(event -> event.endsWith("refused"));
@@ -210,7 +210,7 @@ class NettyNetworkTest {
     return new NettyNetwork(loop, new Membership(clusterId, id, peers, secret, null, links));
   }
 
-  private Connection connect(NettyNetwork network, String... messages) {
+  private Connection openConnection(NettyNetwork network, String... messages) {
     return loop.callAndWait(() -> {
       network.setFailureListener((_, reason) -> failures.add(reason));
       Connection connection =
@@ -222,7 +222,7 @@ class NettyNetworkTest {
     });
   }
 
-  private void send(Connection connection, String text) {
+  private void sendMessage(Connection connection, String text) {
     loop.execute(() -> connection.send(writer -> writer.writeString(text)));
   }
 

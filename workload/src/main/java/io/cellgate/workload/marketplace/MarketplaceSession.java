@@ -36,7 +36,7 @@ public final class MarketplaceSession implements AutoCloseable {
     // Padding the IN list to a power of two limits the number of prepared statements.
     int parameterCount = Integer.highestOneBit(2 * keys.length - 1);
     PreparedStatement statement =
-        prepare(
+        prepareStatement(
             new StatementKey(StatementKind.SELECT, table.name(), parameterCount),
             () ->
                 createSelect(table, "")
@@ -59,7 +59,7 @@ public final class MarketplaceSession implements AutoCloseable {
   /** Advances a row by one version, and returns the number of rows that changed. */
   public int updateRow(VersionedTable table, long key) throws SQLException {
     PreparedStatement statement =
-        prepare(
+        prepareStatement(
             new StatementKey(StatementKind.UPDATE, table.name(), 1),
             () ->
                 "UPDATE %1$s SET version = version + 1, %2$s = %2$s + ? WHERE %3$s = ?"
@@ -67,13 +67,13 @@ public final class MarketplaceSession implements AutoCloseable {
                         dataset.qualifyTable(table.getTableName()),
                         table.getAmountColumn(),
                         table.getKeyColumn()));
-    return bind(statement, VersionedTable.getAmountStep(key), key).executeUpdate();
+    return bindParameters(statement, VersionedTable.getAmountStep(key), key).executeUpdate();
   }
 
   /** Returns the rows of {@code table} for {@code order}: one or none. */
   public List<Order> readOrderRows(OrderTable table, Order order) throws SQLException {
     PreparedStatement statement =
-        prepare(
+        prepareStatement(
             new StatementKey(StatementKind.SELECT, table.name(), 1),
             () ->
                 "SELECT %s FROM %s WHERE %s = ? AND order_id = ?"
@@ -82,7 +82,8 @@ public final class MarketplaceSession implements AutoCloseable {
                         dataset.qualifyTable(table.getTableName()),
                         table.getShardKeyColumn()));
     return Statements.mapRows(
-        bind(statement, table.getShardKey(order), order.orderId()).executeQuery(), Order::mapRow);
+        bindParameters(statement, table.getShardKey(order), order.orderId()).executeQuery(),
+        Order::mapRow);
   }
 
   /** Commits {@code event}. A payment or refund writes on the buyer's and the seller's shard. */
@@ -91,24 +92,25 @@ public final class MarketplaceSession implements AutoCloseable {
       insertOrderRow(OrderTable.ORDERS, order);
       return;
     }
-    begin("BEGIN");
+    beginTransaction("BEGIN");
     for (OrderTable table : event.getTables()) {
       insertOrderRow(table, order);
     }
     // The only contended row is locked last, so that its lock is held for the shortest time.
     PreparedStatement statement =
-        prepare(
+        prepareStatement(
             new StatementKey(StatementKind.UPDATE, "seller_balances", 1),
             () ->
                 "UPDATE %s SET balance_cents = balance_cents + ? WHERE seller_id = ? AND stripe = ?"
                     .formatted(dataset.qualifyTable("seller_balances")));
-    bind(statement, event.getBalanceChange(order), order.sellerId(), order.getBalanceStripe())
+    bindParameters(
+            statement, event.getBalanceChange(order), order.sellerId(), order.getBalanceStripe())
         .executeUpdate();
     commit();
   }
 
   public void beginReadOnly() throws SQLException {
-    begin("START TRANSACTION READ ONLY");
+    beginTransaction("START TRANSACTION READ ONLY");
   }
 
   public void commit() throws SQLException {
@@ -142,19 +144,20 @@ public final class MarketplaceSession implements AutoCloseable {
     ConnectionFactory.closeQuietly(connection);
   }
 
-  private void begin(String sql) throws SQLException {
+  private void beginTransaction(String sql) throws SQLException {
     inTransaction = true;
     Statements.execute(connection, sql);
   }
 
   private void insertOrderRow(OrderTable table, Order order) throws SQLException {
     PreparedStatement statement =
-        prepare(
+        prepareStatement(
             new StatementKey(StatementKind.INSERT, table.name(), 1),
             () ->
                 "INSERT INTO %s (%s) VALUES (?, ?, ?, ?)"
                     .formatted(dataset.qualifyTable(table.getTableName()), Order.COLUMNS));
-    bind(statement, order.orderId(), order.buyerId(), order.sellerId(), order.amountCents())
+    bindParameters(
+            statement, order.orderId(), order.buyerId(), order.sellerId(), order.amountCents())
         .executeUpdate();
   }
 
@@ -168,7 +171,8 @@ public final class MarketplaceSession implements AutoCloseable {
         + table.getKeyColumn();
   }
 
-  private PreparedStatement prepare(StatementKey key, Supplier<String> sql) throws SQLException {
+  private PreparedStatement prepareStatement(StatementKey key, Supplier<String> sql)
+      throws SQLException {
     PreparedStatement statement = preparedStatements.get(key);
     if (statement == null) {
       statement = connection.prepareStatement(sql.get());
@@ -177,7 +181,7 @@ public final class MarketplaceSession implements AutoCloseable {
     return statement;
   }
 
-  private static PreparedStatement bind(PreparedStatement statement, long... parameters)
+  private static PreparedStatement bindParameters(PreparedStatement statement, long... parameters)
       throws SQLException {
     for (int i = 0; i < parameters.length; i++) {
       statement.setLong(i + 1, parameters[i]);

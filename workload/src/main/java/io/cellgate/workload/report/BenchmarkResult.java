@@ -68,19 +68,19 @@ public record BenchmarkResult(
     return new BenchmarkResult(
         durationSeconds,
         clientCount,
-        concatenate(clientIndexes, other.clientIndexes),
+        concatenateLists(clientIndexes, other.clientIndexes),
         clientCpuSeconds + other.clientCpuSeconds,
-        concatenate(intervals, other.intervals),
-        concatenate(stalenessMicros, other.stalenessMicros),
+        concatenateLists(intervals, other.intervals),
+        concatenateLists(stalenessMicros, other.stalenessMicros),
         mergeMaps(errors, other.errors, ErrorCount::add),
         mergeMaps(violationCounts, other.violationCounts, Long::sum),
-        concatenate(violationExamples, other.violationExamples),
+        concatenateLists(violationExamples, other.violationExamples),
         mergeMaps(reconciledCounts, other.reconciledCounts, Long::sum),
         serverSamples.isEmpty() ? other.serverSamples : serverSamples,
-        concatenate(events, other.events));
+        concatenateLists(events, other.events));
   }
 
-  private static <T> List<T> concatenate(List<T> first, List<T> second) {
+  private static <T> List<T> concatenateLists(List<T> first, List<T> second) {
     return Stream.concat(first.stream(), second.stream()).toList();
   }
 

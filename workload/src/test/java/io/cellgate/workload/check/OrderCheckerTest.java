@@ -23,8 +23,8 @@ class OrderCheckerTest {
   void acceptsAllOrNothingOfAnUnknownOutcome() {
     checker.checkRead(write, rows, rows, 0);
     checker.checkRead(write, List.of(), List.of(), SECONDS.toNanos(60));
-    reconcile(rows);
-    reconcile(List.of());
+    reconcileOrders(rows);
+    reconcileOrders(List.of());
     assertThat(findings.getViolationCounts()).isEmpty();
     assertThat(checker.getUnknownWrites(PAYMENT)).map(OrderWrite::getOrder).isEqualTo(rows);
   }
@@ -48,7 +48,7 @@ class OrderCheckerTest {
   void reportsARefusedTransactionThatBecameVisible() {
     checker.recordRefusal(write);
     checker.checkRead(write, rows, rows, 0);
-    reconcile(rows);
+    reconcileOrders(rows);
     assertViolations(Violation.UNCOMMITTED_WRITE, 2);
   }
 
@@ -59,16 +59,16 @@ class OrderCheckerTest {
             new Order(order.orderId(), order.buyerId(), order.sellerId(), order.amountCents() + 1));
     checker.checkRead(write, rows, wrongRows, 0);
     checker.checkRead(write, wrongRows, wrongRows, 0);
-    reconcile(wrongRows);
-    reconcile(List.of(order, order));
+    reconcileOrders(wrongRows);
+    reconcileOrders(List.of(order, order));
     assertViolations(Violation.WRONG_CONTENT, 4);
   }
 
   @Test
   void reportsALostPayment() {
     checker.recordAcknowledgement(write, 0);
-    reconcile(rows);
-    reconcile(List.of());
+    reconcileOrders(rows);
+    reconcileOrders(List.of());
     assertViolations(Violation.LOST_WRITE, 1);
     assertThat(checker.getUnknownWrites(PAYMENT)).isEmpty();
   }
@@ -79,7 +79,7 @@ class OrderCheckerTest {
     assertViolations(Violation.WRONG_BALANCE, 1);
   }
 
-  private void reconcile(List<Order> finalRows) {
+  private void reconcileOrders(List<Order> finalRows) {
     BitSet found = new BitSet();
     checker.checkFinalRows(PAYMENT, finalRows, found);
     checker.checkNoneLost(PAYMENT, OrderTable.PAYMENTS, found);
