@@ -20,6 +20,8 @@ enum Domain {
       DAYOFWEEK({date})|WEEKDAY({date})|DAYOFYEAR({date})|HOUR({date})|MINUTE({time})|SECOND({time})
       HOUR({time})|MICROSECOND({date})|EXTRACT({field} FROM {date})|DATEDIFF({date}, {date})
       TIMESTAMPDIFF({unit}, {date}, {date})|JSON_LENGTH({json})|JSON_VALID({json})|{condition}
+      WEEK({date})|WEEKOFYEAR({date})|ASCII({string})|STRCMP({string}, {string})|FIND_IN_SET({string}, {string})
+      FIELD({integer}, {count}, {integer})|FIELD({string}, {ascii}, {string})
       """),
   /** Integers whose arithmetic can overflow, so only leaves of comparisons and select lists. */
   WIDE_INTEGER(
@@ -59,6 +61,7 @@ enum Domain {
       TRIM(LEADING {ascii} FROM {string})|REPLACE({string}, {ascii}, {ascii})|REPEAT({string}, {count})
       LPAD({string}, {count}, '*-')|RPAD({string}, {count}, 'é')|SUBSTRING_INDEX({string}, {ascii}, {count})
       HEX({string})|HEX({integer})|HEX({bytes})|DATE_FORMAT({date}, {date_format})
+      MONTHNAME({date})|DAYNAME({date})|SPACE({count})|MD5({string})|SHA1({bytes})|SHA2({string}, 256)
       """),
   BYTES(
       "VARBINARY(6)|BINARY(4)|BLOB",

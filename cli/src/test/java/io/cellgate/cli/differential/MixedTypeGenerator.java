@@ -66,7 +66,7 @@ final class MixedTypeGenerator {
     return template
         // It returns NULL for a result that is too long, and wraps a large count around.
         .replaceFirst(
-            "((REPEAT|PAD|_INDEX|<<|>>|INTERVAL|TIMESTAMPADD).*)\\{count}", "$1{mixed_count}")
+            "((REPEAT|SPACE|PAD|_INDEX|<<|>>|INTERVAL|TIMESTAMPADD).*)\\{count}", "$1{mixed_count}")
         // It pads a number in latin1.
         .replace("'é'", "'.'")
         // It ignores a NULL replacement.

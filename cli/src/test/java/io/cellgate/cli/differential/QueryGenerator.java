@@ -128,6 +128,7 @@ final class QueryGenerator {
             COALESCE({date}, {string})|COALESCE(NULL, {any})|CONCAT({string}, NULL)|{integer} + NULL|{date} + 0
             {string} COLLATE {collation} = {string}|UNIX_TIMESTAMP(GREATEST(DATE '1980-01-01', LEAST({date}, DATE '2030-01-01')))|'2024-01-31' + INTERVAL {count} {unit}
             FLOOR({decimal}) + 0.0|CEILING({decimal}) + 0.0|ROUND({double})|FLOOR({double})|CEIL({double})|CONCAT({double})|missing_column|LENGTH()|SUM(SUM(1))|(1, 2)
+            ROUND(LN({number}), 6)|ROUND(LOG10({number}), 6)|ROUND(EXP({count}), 6)
             SOUNDEX({string})|(SELECT 1)|{string} REGEXP 'a'
             """);
     return new GeneratedStatement(

@@ -10,6 +10,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.function.BinaryOperator;
 import java.util.function.DoubleBinaryOperator;
+import java.util.function.DoubleUnaryOperator;
 import java.util.function.LongBinaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -87,6 +88,13 @@ final class Arithmetic {
     return values[0];
   }
 
+  static Object requirePositive(Call call, Object[] values) {
+    if (Numbers.toDouble(values[0]) <= 0) {
+      throw SqlError.INVALID_LOGARITHM_ARGUMENT.toException("Invalid argument for logarithm");
+    }
+    return values[0];
+  }
+
   static Object negate(Call call, Object[] values) {
     return subtract(call, new Object[] {0L, values[0]});
   }
@@ -128,6 +136,17 @@ final class Arithmetic {
   static @Nullable Object getSquareRoot(Call call, Object[] values) {
     double value = Numbers.toDouble(values[0]);
     return value < 0 ? null : checkRange(call, Math.sqrt(value));
+  }
+
+  static Object getExponential(Call call, Object[] values) {
+    return checkRange(call, StrictMath.exp(Numbers.toDouble(values[0])));
+  }
+
+  static Evaluator createLogarithm(DoubleUnaryOperator logarithm) {
+    return Evaluator.propagateNull((_, values) -> {
+      double value = Numbers.toDouble(values[0]);
+      return value > 0 ? (Object) logarithm.applyAsDouble(value) : null;
+    });
   }
 
   static Evaluator createBitOperator(LongBinaryOperator operator) {

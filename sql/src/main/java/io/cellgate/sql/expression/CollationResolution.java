@@ -82,7 +82,7 @@ final class CollationResolution {
                 call.type().collation() == Collation.DEFAULT
                     ? Derivation.CHARACTER_CAST
                     : Derivation.COLUMN;
-            case HEX, UNHEX, DATE_FORMAT, DATE_ADD, JSON_UNQUOTE -> Derivation.LITERAL;
+            case HEX, UNHEX, DIGEST, DATE_FORMAT, DATE_ADD, JSON_UNQUOTE -> Derivation.LITERAL;
             default ->
                 call.operands().stream()
                     .map(CollationResolution::getDerivation)

@@ -146,7 +146,7 @@ final class ComparisonBinder {
   /**
    * Returns whether {@code operands} include more than one of strings, numbers, dates and times.
    */
-  private static boolean hasMixedTypes(Stream<BoundExpression> operands) {
+  static boolean hasMixedTypes(Stream<BoundExpression> operands) {
     return operands
             .map(operand -> operand.type().getFamily())
             .filter(family -> family != TypeFamily.NULL)

@@ -1,9 +1,11 @@
 package io.cellgate.sql.expression;
 
+import java.time.DayOfWeek;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.time.temporal.ChronoField;
 import java.time.temporal.IsoFields;
+import java.time.temporal.WeekFields;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,9 @@ enum DateField {
   DAYOFYEAR,
   DAYOFWEEK,
   WEEKDAY,
+  /** Weeks start on Sunday, and days before the first Sunday are week 0. */
+  WEEK,
+  WEEKOFYEAR,
   HOUR,
   MINUTE,
   SECOND,
@@ -42,6 +47,8 @@ enum DateField {
       case DAYOFYEAR -> ((LocalDate) value).getDayOfYear();
       case DAYOFWEEK -> ((LocalDate) value).get(ChronoField.DAY_OF_WEEK) % 7 + 1;
       case WEEKDAY -> ((LocalDate) value).get(ChronoField.DAY_OF_WEEK) - 1;
+      case WEEK -> ((LocalDate) value).get(WeekFields.of(DayOfWeek.SUNDAY, 7).weekOfYear());
+      case WEEKOFYEAR -> ((LocalDate) value).get(IsoFields.WEEK_OF_WEEK_BASED_YEAR);
       case HOUR -> ((Duration) value).abs().toHours();
       case MINUTE -> ((Duration) value).abs().toMinutesPart();
       case SECOND -> ((Duration) value).abs().toSecondsPart();

@@ -33,6 +33,14 @@ final class DateFunctionBinder {
       case "DATE" -> coercions.convert(arguments.getOnly(), SqlType.DATE);
       case "TIME" -> bindTime(arguments.getOnly());
       case "DAYOFMONTH" -> bindField("DAY", arguments.getOnly());
+      case "WEEK" -> {
+        if (arguments.requireCount(1, 2).values().size() == 2) {
+          throw SqlError.unsupported("WEEK with a mode; WEEKOFYEAR is mode 3");
+        }
+        yield bindField(name, arguments.getOnly());
+      }
+      case "MONTHNAME" -> bindFormat(arguments.getOnly(), Constant.of("%M"));
+      case "DAYNAME" -> bindFormat(arguments.getOnly(), Constant.of("%W"));
       case "EXTRACT" -> bindExtract(arguments.requireCount(2));
       case "DATE_ADD", "ADDDATE" ->
           bindAddition(

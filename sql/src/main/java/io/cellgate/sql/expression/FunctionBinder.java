@@ -47,7 +47,9 @@ final class FunctionBinder {
       case "FLOOR" -> bindRounding(Operator.FLOOR, arguments.requireCount(1));
       case "CEIL", "CEILING" -> bindRounding(Operator.CEILING, arguments.requireCount(1));
       case "POW", "POWER" -> bindOnDoubles(Operator.POWER, arguments.requireCount(2));
-      case "SQRT" -> bindOnDoubles(Operator.SQRT, arguments.requireCount(1));
+      case "SQRT", "EXP" -> bindOnDoubles(Operator.valueOf(name), arguments.requireCount(1));
+      case "LN", "LOG10" -> bindLogarithm(Operator.valueOf(name), arguments.requireCount(1));
+      case "LOG" -> bindLogarithm(Operator.LN, arguments.requireCount(1, 2));
 
       case "CONCAT" -> bindOnStrings(Operator.CONCAT, arguments.requireCount(1, UNLIMITED));
       case "CONCAT_WS" -> bindOnStrings(Operator.CONCAT_WS, arguments.requireCount(2, UNLIMITED));
@@ -73,6 +75,13 @@ final class FunctionBinder {
           withIntegerResult(bindOnStrings(Operator.CHAR_LENGTH, arguments.requireCount(1)));
       case "LENGTH", "OCTET_LENGTH" ->
           Call.of(Operator.CHAR_LENGTH, SqlType.BIGINT, toBytes(arguments.getOnly()));
+      case "SPACE" -> bindCall("REPEAT", List.of(Constant.of(" "), arguments.getOnly()));
+      case "STRCMP" -> withIntegerResult(bindOnStrings(Operator.STRCMP, arguments.requireCount(2)));
+      case "ASCII" -> Call.of(Operator.ASCII, SqlType.BIGINT, toBytes(arguments.getOnly()));
+      case "FIELD" -> bindField(arguments.requireCount(2, UNLIMITED).values());
+      case "MD5" -> bindDigest("MD5", arguments.getOnly());
+      case "SHA", "SHA1" -> bindDigest("SHA-1", arguments.getOnly());
+      case "SHA2" -> bindSha2(arguments.requireCount(2));
       case "HEX" -> bindHex(arguments.getOnly());
       case "UNHEX" -> Call.of(Operator.UNHEX, SqlType.BYTES, toBytes(arguments.getOnly()));
 
@@ -130,6 +139,42 @@ final class FunctionBinder {
       }
     }
     return call;
+  }
+
+  /** Returns the 1-based index of the first operand among the others, or 0. */
+  private Call bindField(List<BoundExpression> operands) {
+    if (ComparisonBinder.hasMixedTypes(operands.stream())
+        || operands.stream().anyMatch(operand -> operand.type().getFamily().isTemporal())) {
+      throw SqlError.unsupported("FIELD of dates, times or mixed types; add a CAST");
+    }
+    return bindCase(
+        comparisons.bindEqualities(operands).stream().map(comparisons::countRepetition).toList(),
+        IntStream.rangeClosed(1, operands.size())
+            .<BoundExpression>mapToObj(position -> Constant.of((long) position % operands.size()))
+            .toList());
+  }
+
+  private Call bindLogarithm(Operator operator, Arguments arguments) {
+    if (arguments.values().size() > 1) {
+      throw SqlError.unsupported("LOG with a base; divide by LN(base)");
+    }
+    BoundExpression number = coercions.convert(arguments.get(0), SqlType.DOUBLE);
+    return Call.of(
+        operator,
+        SqlType.DOUBLE,
+        coercions.isStrict() ? Call.of(Operator.REQUIRE_POSITIVE, SqlType.DOUBLE, number) : number);
+  }
+
+  private Call bindSha2(Arguments arguments) {
+    long bitCount = ArithmeticBinder.evaluateLiteral(arguments.get(1));
+    if (!List.of(224L, 256L, 384L, 512L).contains(bitCount)) {
+      throw SqlError.unsupported("SHA2 with a length other than 224, 256, 384 or 512");
+    }
+    return bindDigest("SHA-" + bitCount, arguments.get(0));
+  }
+
+  private Call bindDigest(String algorithm, BoundExpression argument) {
+    return Call.of(Operator.DIGEST, SqlType.STRING, Constant.of(algorithm), toBytes(argument));
   }
 
   private Call bindRounding(Operator operator, Arguments arguments) {

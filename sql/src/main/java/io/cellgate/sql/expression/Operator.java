@@ -51,6 +51,7 @@ public enum Operator {
   STRICT_CAST(propagateNull(Conversions::castStrictly)),
   ROUND_TO_SCALE(propagateNull(Conversions::roundToScale)),
   REQUIRE_NONZERO(propagateNull(Arithmetic::requireNonzero)),
+  REQUIRE_POSITIVE(propagateNull(Arithmetic::requirePositive)),
 
   ADD(propagateNull(Arithmetic::add)),
   SUBTRACT(propagateNull(Arithmetic::subtract)),
@@ -67,6 +68,9 @@ public enum Operator {
   CEILING(propagateNull((call, values) -> Arithmetic.round(call, values, RoundingMode.CEILING))),
   POWER(propagateNull(Arithmetic::raiseToPower)),
   SQRT(propagateNull(Arithmetic::getSquareRoot)),
+  EXP(propagateNull(Arithmetic::getExponential)),
+  LN(Arithmetic.createLogarithm(StrictMath::log)),
+  LOG10(Arithmetic.createLogarithm(StrictMath::log10)),
   BIT_AND(Arithmetic.createBitOperator((left, right) -> left & right)),
   BIT_OR(Arithmetic.createBitOperator((left, right) -> left | right)),
   BIT_XOR(Arithmetic.createBitOperator((left, right) -> left ^ right)),
@@ -98,6 +102,10 @@ public enum Operator {
   RPAD(acceptBytes((_, values) -> StringFunctions.pad(values, false))),
   REPEAT(acceptBytes((_, values) -> StringFunctions.repeat((String) values[0], (Long) values[1]))),
   REVERSE(acceptBytes((_, values) -> new StringBuilder((String) values[0]).reverse().toString())),
+  STRCMP(propagateNull(StringFunctions::compare)),
+  ASCII(propagateNull(StringFunctions::getFirstByte)),
+  /** The name of a MessageDigest algorithm, then the bytes. */
+  DIGEST(propagateNull(StringFunctions::computeDigest)),
   HEX(propagateNull(StringFunctions::formatHex)),
   UNHEX(propagateNull(StringFunctions::parseHex)),
 

@@ -5,6 +5,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.type.Row;
 import io.cellgate.sql.type.TypeFamily;
+import io.cellgate.sql.type.Values;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -118,6 +121,25 @@ final class StringFunctions {
     int boundedCount = Math.clamp(count, 0, Integer.MAX_VALUE);
     checkLength((long) text.length() * boundedCount);
     return text.repeat(boundedCount);
+  }
+
+  static Object compare(Call call, Object[] values) {
+    return (long)
+        Integer.signum(Values.compareOperands(call.getOperandType(0), values[0], values[1]));
+  }
+
+  static Object getFirstByte(Call call, Object[] values) {
+    byte[] bytes = (byte[]) values[0];
+    return bytes.length == 0 ? 0L : Byte.toUnsignedLong(bytes[0]);
+  }
+
+  static Object computeDigest(Call call, Object[] values) {
+    try {
+      return HexFormat.of()
+          .formatHex(MessageDigest.getInstance((String) values[0]).digest((byte[]) values[1]));
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("the JDK lacks the digest " + values[0], e);
+    }
   }
 
   static Object formatHex(Call call, Object[] values) {

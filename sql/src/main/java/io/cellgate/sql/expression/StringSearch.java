@@ -81,10 +81,15 @@ final class StringSearch {
     return 0L;
   }
 
-  /** FIND_IN_SET(element, commaSeparatedList). */
+  /**
+   * FIND_IN_SET(element, commaSeparatedList). As in MySQL, a list with fewer bytes has no match.
+   */
   static Object findInSet(Call call, Object[] values) {
     String list = (String) values[1];
     checkCost((String) values[0], list);
+    if (list.getBytes(UTF_8).length < ((String) values[0]).getBytes(UTF_8).length) {
+      return 0L;
+    }
     Collation collation = call.getOperandType(0).collation();
     String[] candidates = list.isEmpty() ? new String[0] : list.split(",", -1);
     for (int index = 0; index < candidates.length; index++) {

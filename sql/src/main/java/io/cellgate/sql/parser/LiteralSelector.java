@@ -22,6 +22,7 @@ final class LiteralSelector {
     "TIME",
     "ROUND",
     "TRUNCATE",
+    "SHA2",
     "NOW",
     "SYSDATE",
     "CURTIME",
