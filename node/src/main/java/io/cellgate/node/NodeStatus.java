@@ -1,6 +1,7 @@
 package io.cellgate.node;
 
 import io.cellgate.replication.ReplicationStatus;
+import io.cellgate.transport.protocol.FrozenCutStatus;
 import java.util.List;
 
 /**
@@ -20,7 +21,7 @@ public record NodeStatus(
     int waitingReadCount,
     int openTransactionCount,
     int lockCount,
-    int frozenCutCount,
+    List<FrozenCutStatus> frozenCuts,
     List<InDoubt> inDoubt,
     ReplicationStatus replication) {
 

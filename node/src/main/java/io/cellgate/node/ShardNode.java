@@ -115,7 +115,7 @@ public final class ShardNode {
         reads.getWaitingCount(),
         primary == null ? 0 : primary.getOpenTransactionCount(),
         primary == null ? 0 : primary.getLockCount(),
-        frozenCuts.getCount(),
+        frozenCuts.getStatuses(),
         inDoubt,
         log.getStatus());
   }

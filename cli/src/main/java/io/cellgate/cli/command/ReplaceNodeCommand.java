@@ -13,64 +13,74 @@ import java.io.PrintWriter;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 @Command(
     name = "replace-node",
     description =
-        "Gives a dead node a new address, in the topology file and in every running process. It then starts empty and copies its shard from its peers.")
+        "Gives dead nodes or routers a new address, in the topology file and in every running process. A node then starts empty and copies its shard from its peers.")
 final class ReplaceNodeCommand extends ClusterSubcommand {
-  @Option(names = "--id", required = true, paramLabel = "ID", description = "The dead node.")
-  private String id;
+  @ArgGroup(multiplicity = "1")
+  private Selection selection;
+
+  private static final class Selection {
+    @Option(names = "--id", split = ",", paramLabel = "ID", description = "The dead processes.")
+    private @Nullable List<String> ids;
+
+    @Option(
+        names = "--old-host",
+        paramLabel = "HOST",
+        description = "A dead host, to replace all its processes.")
+    private @Nullable String oldHost;
+  }
 
   @Option(
       names = "--host",
       required = true,
       paramLabel = "HOST",
-      description = "Its new host, in the same site.")
+      description = "The new host, in the same site.")
   private String host;
 
-  @Option(names = "--port", paramLabel = "PORT", description = "Its new port (default: unchanged).")
+  @Option(names = "--port", paramLabel = "PORT", description = "The new port (default: unchanged).")
   private @Nullable Integer port;
 
   @Option(
       names = "--http-port",
       paramLabel = "PORT",
-      description = "Its new HTTP port (default: unchanged).")
+      description = "The new HTTP port (default: unchanged).")
   private @Nullable Integer httpPort;
 
   @Override
   void execute(ClusterConfig config, PrintWriter output) {
-    ProcessConfig node = config.getNode(id);
-    ProcessConfig replacement = createReplacement(node);
-    // Repeating the command only repeats the announcement.
-    boolean isRepeated = replacement.withGeneration(node.generation()).equals(node);
-    if (isRepeated && node.generation() == 0) {
-      throw new CommandException(
-          id
-              + " already has this address; to rebuild it in place, empty its data directory and start it");
-    }
-    ClusterConfig newConfig = isRepeated ? config : config.withProcess(replacement);
-    requireTlsBeyondLoopback(config, replacement);
+    List<String> ids = selectIds(config);
     List<String> otherIds =
-        config.getProcessIds().stream().filter(otherId -> !otherId.equals(id)).toList();
+        config.getProcessIds().stream().filter(otherId -> !ids.contains(otherId)).toList();
     try (ClusterAdmin admin = new ClusterAdmin(config)) {
-      if (!isRepeated) {
-        requireReplaceable(admin.getStatus(), node);
-        TopologyFile.write(newConfig);
+      ClusterStatus status = admin.getStatus();
+      ClusterConfig newConfig = config;
+      for (String id : ids) {
+        newConfig = replaceProcess(newConfig, config.getProcess(id), status);
       }
-      Map<String, String> errors =
-          admin.sendRequest(otherIds, new AdminRequest.SetAddress(newConfig.getNode(id).toPeer()));
-      output.printf(
-          "%s is now at %s. Processes informed: %d.%n",
-          id,
-          Hosts.formatAddress(replacement.host(), replacement.port()),
-          otherIds.size() - errors.size());
+      TopologyFile.write(newConfig);
+      Map<String, String> errors = new TreeMap<>();
+      for (String id : ids) {
+        ProcessConfig replacement = newConfig.getProcess(id);
+        errors.putAll(
+            admin.sendRequest(
+                otherIds.stream().filter(otherId -> !errors.containsKey(otherId)).toList(),
+                new AdminRequest.SetAddress(replacement.toPeer())));
+        output.printf(
+            "%s is now at %s.%n", id, Hosts.formatAddress(replacement.host(), replacement.port()));
+      }
+      output.printf("Processes informed: %d.%n", otherIds.size() - errors.size());
       if (!errors.isEmpty()) {
         output.println(
-            "These must be restarted with the new file, or informed by repeating this command:"
+            "These must be restarted with the new file, or informed by repeating this command with --id:"
                 + Polling.formatProblems(ClusterAdmin.formatErrors(errors)));
       }
     }
@@ -80,14 +90,41 @@ final class ReplaceNodeCommand extends ClusterSubcommand {
           "  - run 'cellgate certificates' if the host is new, and copy its secrets to it");
     }
     output.println("  - copy " + config.getFile() + " to every host");
-    output.println(
-        "  - on "
-            + replacement.host()
-            + ", with no data directory for "
-            + id
-            + ", run 'cluster start --id "
-            + id
-            + "'");
+    output.printf(
+        "  - on %s, with no data directories for them, run 'cluster start --id %s'%n",
+        host, String.join(",", ids));
+  }
+
+  private List<String> selectIds(ClusterConfig config) {
+    if (selection.ids != null) {
+      return selection.ids.stream().map(String::strip).distinct().toList();
+    }
+    List<String> ids =
+        config.getProcesses().stream()
+            .filter(process -> process.host().equalsIgnoreCase(selection.oldHost))
+            .map(ProcessConfig::id)
+            .toList();
+    if (ids.isEmpty()) {
+      throw new CommandException("no process has the host '" + selection.oldHost + "'");
+    }
+    return ids;
+  }
+
+  private ClusterConfig replaceProcess(
+      ClusterConfig config, ProcessConfig process, ClusterStatus status) {
+    ProcessConfig replacement = createReplacement(process);
+    if (replacement.withGeneration(process.generation()).equals(process)) {
+      if (process.generation() == 0) {
+        throw new CommandException(
+            process.id()
+                + " already has this address; to rebuild it in place, empty its data directory and start it");
+      }
+      // Repeating the command only repeats the announcement.
+      return config;
+    }
+    requireTlsBeyondLoopback(config, replacement);
+    requireReplaceable(status, process);
+    return config.withProcess(replacement);
   }
 
   private ProcessConfig createReplacement(ProcessConfig node) {
@@ -113,18 +150,20 @@ final class ReplaceNodeCommand extends ClusterSubcommand {
     }
   }
 
-  private static void requireReplaceable(ClusterStatus status, ProcessConfig node) {
-    for (ClusterStatus.Node copy : status.getCopies(node.shard())) {
-      if (copy.id().equals(node.id()) && copy.pid() != null) {
-        throw new CommandException(
-            node.id() + " is still running with pid " + copy.pid() + "; stop it first");
-      }
+  private static void requireReplaceable(ClusterStatus status, ProcessConfig process) {
+    Stream<String> runningIds =
+        Stream.concat(
+            status.nodes().stream().filter(node -> node.pid() != null).map(ClusterStatus.Node::id),
+            status.routers().stream()
+                .filter(router -> router.pid() != null)
+                .map(ClusterStatus.Router::id));
+    if (runningIds.anyMatch(process.id()::equals)) {
+      throw new CommandException(process.id() + " is still running; stop it first");
     }
-    long informedCount =
-        status.getCopies(node.shard()).stream().filter(copy -> copy.process() != null).count();
-    if (informedCount == 0) {
+    if (!process.isRouter()
+        && status.getCopies(process.shard()).stream().allMatch(copy -> copy.process() == null)) {
       throw new CommandException(
-          "no copy of shard " + node.shard() + " answered, so none could be informed");
+          "no copy of shard " + process.shard() + " answered, so none could be informed");
     }
   }
 }

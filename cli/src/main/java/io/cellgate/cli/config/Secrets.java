@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cellgate.cli.CommandException;
 import io.cellgate.core.auth.PasswordHash;
+import io.cellgate.transport.netty.Membership;
 import io.cellgate.transport.netty.PeerTls;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -83,7 +84,12 @@ public record Secrets(Path directory) {
         List.of(getCertificateFile(AUTHORITY_NAME), getCertificateFile(name), getKeyFile(name))) {
       if (!Files.exists(file)) {
         throw new CommandException(
-            "TLS is required, but " + file + " is missing; 'cellgate certificates' creates it");
+            "TLS is required, but "
+                + file
+                + " is missing; "
+                + (name.equals(Membership.OPERATOR_ID)
+                    ? "run this command on the operator's machine, after 'cellgate certificates'"
+                    : "copy it from the operator's machine, where 'cellgate certificates' creates it"));
       }
     }
     requirePrivateFile(getKeyFile(name));

@@ -47,14 +47,13 @@ function renderSummary(shards) {
   const upCount = status.nodes.filter((node) => node.process).length;
   const maxLagMillis = Math.max(0, ...status.nodes.map((node) => node.lag_millis ?? 0));
   const primaries = status.nodes.filter((node) => node.role === "primary");
-  const countFrozenCuts = (node) => node.process?.server.node.frozen_cut_count ?? 0;
   const items = [
     ["Shards with a primary", `${servingCount} / ${shards.length}`, servingCount < shards.length],
     ["Nodes up", `${formatCount(upCount)} / ${formatCount(status.nodes.length)}`, upCount < status.nodes.length],
     ["Highest lag", formatMillis(maxLagMillis), maxLagMillis > LAG_THRESHOLD_MILLIS],
     ["In-doubt PREPAREs", formatCount(sumValues(primaries.map((node) => node.in_doubt_count))), false],
     ["Refusals since start", formatCount(sumValues(status.routers.map(countRefusals))), false],
-    ["Copies held by exports", formatCount(status.nodes.filter(countFrozenCuts).length), false],
+    ["Exports and long snapshots", formatCount(groupFrozenCuts().length), false],
   ];
   getElement("summary").replaceChildren(...items.map(([name, value, isBad]) =>
     createElement("div", {}, createElement("dt", {}, name), createElement("dd", {className: isBad ? "bad" : ""}, value))));
@@ -118,6 +117,27 @@ function renderRouters() {
       formatMillis(router.cut_age_millis), formatCount(countRefusals(router)), router.problem]));
 }
 
+// Returns, for each frozen cut, its state on every copy that holds it.
+function groupFrozenCuts() {
+  const copies = status.nodes.flatMap((node) =>
+    (node.process?.server.node.frozen_cuts ?? []).map((cut) => ({...cut, node})));
+  return [...Map.groupBy(copies, (copy) => `${copy.id} ${copy.owner}`).values()];
+}
+
+function renderExports(shards) {
+  const cuts = groupFrozenCuts();
+  const formatSeconds = (nanos) => `${formatCount(Math.round(nanos / 1e9))} s`;
+  getElement("exports-section").hidden = cuts.length === 0;
+  fillTable("exports", ["Owner", "Age", "Shards held", "Copies", "Lease left", "Most retained on a copy"], cuts.map((copies) => [
+    copies[0].owner,
+    formatSeconds(copies[0].node.process.server.node.closed_position - copies[0].position),
+    `${new Set(copies.map((copy) => copy.node.shard)).size} / ${shards.length}`,
+    formatCount(copies.length),
+    formatSeconds(Math.min(...copies.map((copy) => copy.remaining_lease_nanos))),
+    `${formatCount(Math.round(Math.max(...copies.map((copy) => copy.retained_bytes)) / 1e6))} MB`,
+  ]));
+}
+
 // A lost site has hundreds of nodes with the same problem, which share one row.
 function renderProblems() {
   const nodes = status.nodes.filter((node) => node.problem || getState(node) === "lagging");
@@ -136,6 +156,7 @@ function renderStatus() {
   renderGrid(shards);
   renderShard(shards);
   renderRouters();
+  renderExports(shards);
   renderProblems();
 }
 

@@ -105,13 +105,13 @@ class DeploymentIT {
         .contains("operator.crt is missing");
 
     String[] replaceCommand = {
-      "cluster", "replace-node", "--id", "shard-0-west-0", "--host", NEW_HOST
+      "cluster", "replace-node", "--old-host", HOSTS.get(1), "--host", NEW_HOST
     };
     assertThat(runAsOperator(replaceCommand).requireFailure()).contains("still running");
     runOnHost(HOSTS.get(1), "down").requireSuccess();
     Notes.assertServing(connector);
     assertThat(runAsOperator(replaceCommand).requireSuccess())
-        .contains("Processes informed: 6", "router-west-0");
+        .contains("Processes informed: 6", "router-west-0 is now at", "shard-0-west-0 is now at");
     assertThat(runAsOperator("certificates").requireSuccess())
         .contains("Issued certificates for " + NEW_HOST + ".");
     copyFilesToHost(NEW_HOST);

@@ -38,6 +38,12 @@ import org.openqa.selenium.chrome.ChromeOptions;
 /** The status page in headless Chromium, for 256 shards that have lost site b. */
 class StatusPageIT {
   private static final String HOSTILE_PROBLEM = "<img src=x onerror=alert(1)>";
+  private static final String NODE_STATE =
+      """
+      {"replication": {"term": 3}, "applied_index": 182734, "closed_position": 95000000000,
+       "frozen_cuts": [{"id": 7, "owner": "export of orders", "position": 5000000000,
+                        "remaining_lease_nanos": 3600000000000, "retained_bytes": 12000000}]}
+      """;
 
   private final EventLoops loops = new EventLoops("test", 1, Throwable::printStackTrace);
   private ChromeDriver browser;
@@ -80,6 +86,7 @@ class StatusPageIT {
                 "const grid = document.getElementById('grid');"
                     + "return grid.scrollWidth <= grid.clientWidth && grid.getBoundingClientRect().bottom <= innerHeight"))
         .isEqualTo(true);
+    assertThat(getText("exports")).contains("export of orders 90 s 256 / 256 853 3,600 s 12 MB");
     assertThat(getText("problems")).contains("and 426 more", HOSTILE_PROBLEM);
     assertThat(browser.findElements(By.tagName("img"))).isEmpty();
     Files.write(Path.of("target", "status-page.png"), browser.getScreenshotAs(OutputType.BYTES));
@@ -187,10 +194,7 @@ class StatusPageIT {
               ? ClusterStatus.Role.PRIMARY
               : ClusterStatus.Role.REPLICA;
       boolean lagging = node.id().equals("shard-7-a-0");
-      NodeStatus state =
-          Json.decode(
-              "{\"replication\": {\"term\": 3}, \"applied_index\": 182734}".getBytes(UTF_8),
-              NodeStatus.class);
+      NodeStatus state = Json.decode(NODE_STATE.getBytes(UTF_8), NodeStatus.class);
       nodes.add(
           new ClusterStatus.Node(
               node.id(),

@@ -60,10 +60,6 @@ public final class FrozenCuts {
     }
   }
 
-  public int getCount() {
-    return cuts.size();
-  }
-
   public List<FrozenCutStatus> getStatuses() {
     long now = context.loop().nanoTime();
     return cuts.values().stream().map(cut -> cut.getStatus(now)).toList();

@@ -48,6 +48,6 @@ public final class Liveness {
         && status.lockCount() == 0
         && status.openTransactionCount() == 0
         && status.waitingReadCount() == 0
-        && copy.getData().engine().getOpenReaderCount() == status.frozenCutCount();
+        && copy.getData().engine().getOpenReaderCount() == status.frozenCuts().size();
   }
 }

@@ -167,7 +167,7 @@ final class ReplicaScenarioTest extends Scenario {
         SessionPlan.create(
             Mode.LONG_SNAPSHOT, Statement.create(Kind.GET, X).withDelay(SECONDS.toNanos(5))));
     runForMillis(1000);
-    assertThat(cluster.getNodes()).anyMatch(copy -> copy.findStatus().frozenCutCount() > 0);
+    assertThat(cluster.getNodes()).anyMatch(copy -> !copy.findStatus().frozenCuts().isEmpty());
     getRouter("c").losePower();
     runForMillis(31_000);
 
