@@ -69,7 +69,7 @@ final class EngineWriter {
   private void evictStep() {
     evicting = context.state().evictThrough(evictionTarget);
     if (evicting) {
-      context.loop().execute(this::evictStep);
+      context.loop().executeAfterIo(this::evictStep);
     }
   }
 

@@ -12,8 +12,19 @@ public interface EventLoop {
   /** Returns monotonic time, comparable only within this process. It can be negative. */
   long nanoTime();
 
-  /** Runs {@code task} on this loop after pending I/O events. Callable from any thread. */
+  /**
+   * Runs {@code task} on this loop after the I/O events that it is handling. Callable from any
+   * thread.
+   */
   void execute(Runnable task);
+
+  /**
+   * Runs {@code task} after the loop has next polled for I/O and run its due timers. Long work
+   * continues this way, because a chain of {@link #execute} calls can keep the loop from both.
+   */
+  default void executeAfterIo(Runnable task) {
+    schedule(0, task);
+  }
 
   Cancellable schedule(long delayNanos, Runnable task);
 

@@ -117,9 +117,9 @@ final class ReadQueue {
     if (!laterPages.isEmpty()) {
       runOrDefer(laterPages.removeFirst());
     }
-    scheduled = false;
-    if (!firstPages.isEmpty() || !laterPages.isEmpty()) {
-      schedule();
+    scheduled = !firstPages.isEmpty() || !laterPages.isEmpty();
+    if (scheduled) {
+      context.loop().executeAfterIo(this::runSlice);
     }
   }
 }

@@ -138,7 +138,7 @@ final class Responder {
       return;
     }
     nextStatement = null;
-    state.loop.loop.execute(() -> {
+    state.loop.loop.executeAfterIo(() -> {
       if (state.connection.isWritable()) {
         runGuarded(statement);
       } else {
