@@ -147,6 +147,11 @@ public final class ShardNode {
     }
   }
 
+  private void continueApplyLater() {
+    applyScheduled = true;
+    loop.executeAfterIo(this::applySlice);
+  }
+
   private void applySlice() {
     applyScheduled = false;
     long start = loop.nanoTime();
@@ -155,7 +160,7 @@ public final class ShardNode {
       if (++entryCount == MAX_ENTRIES_PER_SLICE || loop.nanoTime() - start > APPLY_SLICE_NANOS) {
         // Replaying a long log would otherwise fill memory between two maintenance runs.
         engineWriter.evictHistory(primary);
-        scheduleApply();
+        continueApplyLater();
         break;
       }
     }
@@ -172,11 +177,14 @@ public final class ShardNode {
         || engineWriter.isBacklogged()) {
       return false;
     }
-    LogEntry entry = log.getCommittedEntry(index);
+    LogEntry entry = getNextEntry();
     if (applyDelayNanos > 0 && context.clock().getPosition() - entry.position() < applyDelayNanos) {
       return false;
     }
-    state.apply(entry);
+    if (!state.apply(entry)) {
+      continueApplyLater();
+      return false;
+    }
     state
         .getOutcomes()
         .expireSingleShardBelow(entry.position() - context.limits().outcomeRetentionNanos());
@@ -187,6 +195,12 @@ public final class ShardNode {
       primary = new PrimaryTerm(context, topology, network);
     }
     return true;
+  }
+
+  private LogEntry getNextEntry() {
+    // The log would read a large entry from disk again.
+    LogEntry unfinished = state.findUnfinishedEntry();
+    return unfinished != null ? unfinished : log.getCommittedEntry(state.getApplied().index() + 1);
   }
 
   private void runMaintenance() {
@@ -213,8 +227,7 @@ public final class ShardNode {
     long nextIndex = state.getApplied().index() + 1;
     return !transfer.isInstalling()
         && nextIndex <= log.getCommitted().index()
-        && log.getCommitted().position() - log.getCommittedEntry(nextIndex).position()
-            > ReplicatedLog.LEASE_NANOS;
+        && log.getCommitted().position() - getNextEntry().position() > ReplicatedLog.LEASE_NANOS;
   }
 
   private final class LogListener implements ReplicatedLog.Listener {

@@ -59,6 +59,7 @@ public final class VersionStore {
   private long floorPosition;
   private long floorIndex;
   private long memoryBytes;
+  private int stagedCount;
 
   /** Creates a store over {@code engine}, which holds the state as of the given entry. */
   public VersionStore(Engine engine, long floorIndex, long floorPosition, long rowCacheBytes) {
@@ -85,9 +86,21 @@ public final class VersionStore {
   public void add(Change change) {
     changes.addLast(change);
     memoryBytes += change.getMemoryBytes();
-    for (Version version : change.versions()) {
+    stage(change.versions(), change.versions().size());
+    stagedCount = 0;
+  }
+
+  /**
+   * Indexes up to {@code maxCount} more of the next change's {@code versions} ahead of {@link
+   * #add}, and returns whether all are indexed. The caller keeps readers from them until then.
+   */
+  public boolean stage(List<Version> versions, int maxCount) {
+    int endIndex = Math.min(versions.size(), stagedCount + maxCount);
+    for (; stagedCount < endIndex; stagedCount++) {
+      Version version = versions.get(stagedCount);
       chains.computeIfAbsent(version.write().key(), _ -> new VersionChain()).add(version);
     }
+    return stagedCount == versions.size();
   }
 
   /** Returns the versions of {@code key} that are still in memory. */

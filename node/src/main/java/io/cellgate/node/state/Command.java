@@ -39,7 +39,7 @@ public sealed interface Command {
     };
   }
 
-  /** What a transaction changes on one shard, with at most one write per key. */
+  /** What a transaction changes on one shard, with at most one write per key, in key order. */
   record WriteSet(List<Write> writes, List<KeyRange> discardedRanges) {
     void writeTo(ByteWriter writer) {
       writer.writeList(writes, Write::writeTo).writeList(discardedRanges, KeyRange::writeTo);

@@ -4,20 +4,31 @@ import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.storage.Write;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Intents by key, so that an undecided write blocks its own rows and not its shard. */
 public final class IntentIndex {
+  /** A larger intent is searched in place, since indexing its keys would stall the event loop. */
+  static final int MAX_INDEXED_WRITES = 2048;
+
   /** One key's write within an intent. */
   public record Entry(Intent intent, Write write) {}
 
   /** In log order within a key, so the first entry has the lowest position. */
   private final NavigableMap<byte[], Deque<Entry>> entriesByKey = new TreeMap<>(KeyRange.KEY_ORDER);
 
+  private final List<Intent> largeIntents = new ArrayList<>();
+
   public void add(Intent intent) {
+    if (intent.getWrites().size() > MAX_INDEXED_WRITES) {
+      largeIntents.add(intent);
+      return;
+    }
     for (Write write : intent.getWrites()) {
       entriesByKey
           .computeIfAbsent(write.key(), _ -> new ArrayDeque<>(1))
@@ -27,13 +38,15 @@ public final class IntentIndex {
 
   /** Removes {@code intent}, which is the oldest on each of its keys, and notifies its waiters. */
   public void remove(Intent intent) {
-    for (Write write : intent.getWrites()) {
-      entriesByKey.computeIfPresent(
-          write.key(),
-          (_, entries) -> {
-            entries.removeFirst();
-            return entries.isEmpty() ? null : entries;
-          });
+    if (!largeIntents.remove(intent)) {
+      for (Write write : intent.getWrites()) {
+        entriesByKey.computeIfPresent(
+            write.key(),
+            (_, entries) -> {
+              entries.removeFirst();
+              return entries.isEmpty() ? null : entries;
+            });
+      }
     }
     intent.notifyWaiters();
   }
@@ -41,19 +54,36 @@ public final class IntentIndex {
   /** Returns an intent on {@code key} at or below {@code position}, or null. */
   public @Nullable Intent findBlocking(byte[] key, long position) {
     Deque<Entry> entries = entriesByKey.get(key);
-    return entries != null && entries.getFirst().intent().getPosition() <= position
-        ? entries.getFirst().intent()
-        : null;
-  }
-
-  /** Returns the first entry at or below {@code position} that a scan of {@code range} meets. */
-  private @Nullable Entry findBlocking(KeyRange range, boolean descending, long position) {
-    for (Deque<Entry> entries : range.selectFrom(entriesByKey, descending).values()) {
-      if (entries.getFirst().intent().getPosition() <= position) {
-        return entries.getFirst();
+    if (entries != null && entries.getFirst().intent().getPosition() <= position) {
+      return entries.getFirst().intent();
+    }
+    for (Intent intent : largeIntents) {
+      if (intent.getPosition() <= position && intent.findWrite(key) != null) {
+        return intent;
       }
     }
     return null;
+  }
+
+  /** Returns the first entry at or below {@code position} that a scan of {@code range} meets. */
+  @Nullable Entry findBlocking(KeyRange range, boolean descending, long position) {
+    Entry first = null;
+    for (Deque<Entry> entries : range.selectFrom(entriesByKey, descending).values()) {
+      if (entries.getFirst().intent().getPosition() <= position) {
+        first = entries.getFirst();
+        break;
+      }
+    }
+    for (Intent intent : largeIntents) {
+      KeyRange remaining =
+          first == null ? range : range.getPartThrough(first.write().key(), descending);
+      Write write =
+          intent.getPosition() <= position ? intent.findFirstWrite(remaining, descending) : null;
+      if (write != null) {
+        first = new Entry(intent, write);
+      }
+    }
+    return first;
   }
 
   /** Throws {@link Suspension} if {@code key} has an intent at or below {@code position}. */
@@ -92,6 +122,19 @@ public final class IntentIndex {
 
   /** Returns the newest write to {@code key} whose commit position is known, or null. */
   public @Nullable Entry findNewestDecided(byte[] key) {
+    Entry newest = findNewestIndexed(key);
+    for (Intent intent : largeIntents) {
+      // The commit positions of one key rise in log order.
+      long newestPosition = newest == null ? Intent.UNDECIDED : newest.intent().getCommitPosition();
+      Write write = intent.getCommitPosition() > newestPosition ? intent.findWrite(key) : null;
+      if (write != null) {
+        newest = new Entry(intent, write);
+      }
+    }
+    return newest;
+  }
+
+  private @Nullable Entry findNewestIndexed(byte[] key) {
     Deque<Entry> entries = entriesByKey.get(key);
     if (entries != null) {
       for (Entry entry : entries.reversed()) {

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
-import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.shard.KeyValueReader;
 import io.cellgate.replication.Closure;
 import io.cellgate.replication.EntryId;
@@ -19,7 +18,6 @@ import io.cellgate.transport.protocol.TransactionId;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +26,12 @@ import org.jspecify.annotations.Nullable;
 public final class ShardState {
   /** A committed PREPARE that has no RESOLVE yet. */
   public record Prepared(Command.Prepare command, Intent intent) {}
+
+  /** An entry that is partly applied. {@code command} is null if the entry is empty. */
+  private record Unfinished(
+      LogEntry entry, @Nullable Command command, VersionStore.Change change) {}
+
+  static final int MAX_VERSIONS_PER_STEP = 2048;
 
   private final Engine engine;
   private final long rowCacheBytes;
@@ -41,6 +45,7 @@ public final class ShardState {
   private OutcomeTable outcomes;
   private EntryId applied;
   private long closurePosition;
+  private @Nullable Unfinished unfinished;
 
   public ShardState(Engine engine, long rowCacheBytes) {
     this.rowCacheBytes = rowCacheBytes;
@@ -52,6 +57,7 @@ public final class ShardState {
   public void load() {
     prepared.values().forEach(transaction -> inDoubt.remove(transaction.intent()));
     prepared.clear();
+    unfinished = null;
     proofs.clearApplied();
     applied = readStoredEntry(engine);
     versions = new VersionStore(engine, applied.index(), applied.position(), rowCacheBytes);
@@ -70,26 +76,60 @@ public final class ShardState {
     return value == null ? EntryId.NONE : EntryId.readFrom(new ByteReader(value));
   }
 
-  public void apply(LogEntry entry) {
-    List<Version> newVersions = new ArrayList<>(0);
-    List<Write> metadata = new ArrayList<>(0);
-    List<KeyRange> discardedRanges = new ArrayList<>(0);
-    var change =
-        new VersionStore.Change(
-            entry.term(), entry.index(), entry.position(), newVersions, metadata, discardedRanges);
-    if (entry.payload().length > 0) {
-      applyCommand(entry, change);
+  /**
+   * Applies the next {@code entry}, or part of it, and returns false if it must be passed again. No
+   * read sees a part: its versions are above the closed position, or their keys are still in doubt.
+   */
+  public boolean apply(LogEntry entry) {
+    Unfinished current = unfinished == null ? decodeEntry(entry) : unfinished;
+    if (!versions.stage(current.change().versions(), MAX_VERSIONS_PER_STEP)) {
+      unfinished = current;
+      return false;
     }
-    versions.add(change);
+    unfinished = null;
+    if (current.command() != null) {
+      applyCommand(entry, current.command(), current.change());
+    }
+    versions.add(current.change());
     applied = entry.getId();
     proofs.advanceTo(applied.index());
+    return true;
   }
 
-  private void applyCommand(LogEntry entry, VersionStore.Change change) {
+  /** Returns the entry that {@link #apply} has not finished, or null. */
+  public @Nullable LogEntry findUnfinishedEntry() {
+    return unfinished == null ? null : unfinished.entry();
+  }
+
+  private Unfinished decodeEntry(LogEntry entry) {
+    var change =
+        new VersionStore.Change(
+            entry.term(),
+            entry.index(),
+            entry.position(),
+            new ArrayList<>(0),
+            new ArrayList<>(0),
+            new ArrayList<>(0));
+    Command command =
+        entry.payload().length == 0 ? null : Command.readFrom(new ByteReader(entry.payload()));
+    if (command instanceof Command.Commit commit) {
+      addWrites(change, commit.writeSet(), entry.position(), entry.position());
+    } else if (command instanceof Command.Resolve(TransactionId id, long commitPosition)
+        && commitPosition != Request.Resolve.ABORTED) {
+      Prepared transaction = requireNonNull(prepared.get(id), "RESOLVE without PREPARE");
+      addWrites(
+          change,
+          transaction.command().writeSet(),
+          commitPosition,
+          transaction.intent().getPosition());
+    }
+    return new Unfinished(entry, command, change);
+  }
+
+  private void applyCommand(LogEntry entry, Command command, VersionStore.Change change) {
     long position = entry.position();
-    switch (Command.readFrom(new ByteReader(entry.payload()))) {
+    switch (command) {
       case Command.Commit commit -> {
-        addWrites(change, commit.writeSet(), position, position);
         outcomes.addSingleShard(commit.id(), position, commit.output());
         proofs.recordWrite(position);
       }
@@ -104,7 +144,7 @@ public final class ShardState {
         Prepared transaction = requireNonNull(prepared.remove(id), "RESOLVE without PREPARE");
         long preparePosition = transaction.intent().getPosition();
         if (commitPosition != Request.Resolve.ABORTED) {
-          addWrites(change, transaction.command().writeSet(), commitPosition, preparePosition);
+
           proofs.recordResolvedCommit(preparePosition, commitPosition);
         }
         change.metadata().add(new Write(MetadataKey.PREPARE.getKey(id), null));

@@ -3,12 +3,15 @@ package io.cellgate.node.state;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.storage.MemoryEngine;
 import io.cellgate.storage.Write;
 import io.cellgate.transport.protocol.Reply.Outcome;
 import io.cellgate.transport.protocol.TransactionId;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ShardStateTest {
@@ -72,6 +75,28 @@ class ShardStateTest {
     assertThat(state.findOutcome(ID)).isNull();
     assertThat(state.getOutcomes().mayBeForgotten(ID, true)).isTrue();
     assertThat(state.getVersions().get(KEY, 32)).isEqualTo(VALUE);
+  }
+
+  @Test
+  void largeTransactionStaysInDoubtUntilItsLastPartIsApplied() {
+    List<Write> writes =
+        IntStream.rangeClosed(0, 2 * ShardState.MAX_VERSIONS_PER_STEP)
+            .mapToObj(key -> new Write(new ByteWriter().writeInt(key).toByteArray(), VALUE))
+            .toList();
+    apply(
+        10,
+        new Command.Prepare(ID, new Command.WriteSet(writes, List.of()), List.of(), List.of(0, 1)));
+    LogEntry resolve = new LogEntry(1, 2, 30, new Command.Resolve(ID, 20).encode());
+    for (int part = 0; part < 2; part++) {
+      assertThat(state.apply(resolve)).isFalse();
+      assertThat(state.getResolvedPosition()).isEqualTo(9);
+      assertThat(state.getInDoubt().findBlocking(writes.getFirst().key(), 10)).isNotNull();
+      assertThat(state.getVersions().get(writes.getFirst().key(), 9)).isNull();
+    }
+    assertThat(state.apply(resolve)).isTrue();
+    restart();
+    assertThat(writes)
+        .allMatch(write -> Arrays.equals(state.getVersions().get(write.key(), 30), VALUE));
   }
 
   private void apply(long position, Command command) {
