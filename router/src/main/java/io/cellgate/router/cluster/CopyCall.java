@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.error.DatabaseException;
 import io.cellgate.router.cluster.ShardRoute.Rank;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
@@ -51,7 +52,8 @@ final class CopyCall {
 
   private int outstandingCount;
   private int latestCopyIndex;
-  private Reply.@Nullable Failed refusal;
+  private @Nullable Reply refusal;
+  private boolean isCutFixed;
 
   CopyCall(
       ClusterClient client,
@@ -76,6 +78,15 @@ final class CopyCall {
     if (copyIndex >= 0) {
       send(copyIndex);
     }
+  }
+
+  /**
+   * Starts a call whose cut can no longer move. A copy that has just caught up holds only new
+   * freshness proofs and finds a recent cut too old, so the others are asked too.
+   */
+  void startAtFixedCut() {
+    isCutFixed = true;
+    start();
   }
 
   boolean isPending() {
@@ -153,6 +164,8 @@ final class CopyCall {
         && (failed.error().hasCode(ClusterError.NOT_FRESH)
             || failed.error().hasCode(ClusterError.OVERLOADED))) {
       refusal = failed;
+    } else if (isCutFixed && reply instanceof Reply.TooOld) {
+      refusal = reply;
     } else {
       finish(reply, copyIndex);
       return;
@@ -165,7 +178,9 @@ final class CopyCall {
   /** With no request outstanding: tries another copy, gives up, or leaves it to the next check. */
   private void failOver() {
     int copyIndex = chooseUntriedCopy();
-    boolean overloaded = refusal != null && refusal.error().hasCode(ClusterError.OVERLOADED);
+    boolean overloaded =
+        refusal instanceof Reply.Failed(DatabaseException error)
+            && error.hasCode(ClusterError.OVERLOADED);
     if (getElapsedNanos() >= TIMEOUT_NANOS
         || (copyIndex < 0 && (refusal != null || client.isUnreadable(shard)))) {
       refuse();

@@ -194,14 +194,19 @@ final class CutSession implements ShardSession {
     if (!checked && frozen != null && frozen.hasShard(request.shard())) {
       frozen.read(request, listener);
     } else {
-      new CopyCall(
+      CopyCall call =
+          new CopyCall(
               client,
               request.shard(),
               checked ? target : target.withoutFreshnessCheck(),
               0,
               pin -> new Request.Read(pin, request),
-              listener)
-          .start();
+              listener);
+      if (position == 0) {
+        call.start();
+      } else {
+        call.startAtFixedCut();
+      }
     }
   }
 

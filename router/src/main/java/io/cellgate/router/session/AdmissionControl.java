@@ -1,6 +1,7 @@
 package io.cellgate.router.session;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.EventLoop;
@@ -14,7 +15,7 @@ final class AdmissionControl {
   private static final long BATCH_BUDGET_NANOS = MILLISECONDS.toNanos(10);
 
   /** A loop whose batches all exceed the budget for this long is not just absorbing a burst. */
-  private static final long BURST_NANOS = MILLISECONDS.toNanos(500);
+  private static final long BURST_NANOS = SECONDS.toNanos(1);
 
   /** Overload ends once no batch has exceeded the budget for this long. */
   private static final long RECOVERY_NANOS = MILLISECONDS.toNanos(200);

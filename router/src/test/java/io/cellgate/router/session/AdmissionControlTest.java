@@ -15,7 +15,7 @@ class AdmissionControlTest {
 
   @Test
   void absorbsABurstThenLimitsEachBatchToItsBudget() {
-    for (int batch = 0; batch < 10; batch++) {
+    for (int batch = 0; batch < 20; batch++) {
       assertThat(runBatch(50, 1)).isEqualTo(50);
     }
     assertThat(runBatch(50, 1)).isEqualTo(11);
@@ -25,7 +25,7 @@ class AdmissionControlTest {
 
   @Test
   void absorbsABurstAgainAfterTheOverloadEnds() {
-    IntStream.range(0, 20).forEach(_ -> runBatch(50, 1));
+    IntStream.range(0, 30).forEach(_ -> runBatch(50, 1));
     loop.advanceTime(SECONDS.toNanos(1));
 
     assertThat(runBatch(5, 1)).isEqualTo(5);
