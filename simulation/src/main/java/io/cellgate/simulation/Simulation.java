@@ -85,15 +85,21 @@ public final class Simulation {
   }
 
   /**
-   * The timeout restarts whenever a session ends, since clients can queue for one lock for long.
+   * Time in which a client idles inside a transaction does not count: others queue for its locks.
    */
   public void waitForSessions() {
-    while (!history.getPendingSessions().isEmpty()) {
-      int pendingCount = history.getPendingSessions().size();
-      waitUntilSolved(() -> {
-        List<SessionRecord> pending = history.getPendingSessions();
-        return pending.size() < pendingCount ? null : pending.getFirst() + " has no answer";
-      });
+    long waitedNanos = 0;
+    for (List<SessionRecord> pending = history.getPendingSessions();
+        !pending.isEmpty();
+        pending = history.getPendingSessions()) {
+      if (waitedNanos >= RECOVERY_TIMEOUT_NANOS) {
+        throw new InvariantViolation(
+            "Liveness", "after 30 s, " + pending.getFirst() + " has no answer");
+      }
+      if (pending.stream().noneMatch(SessionRecord::isIdleInTransaction)) {
+        waitedNanos += Scheduler.POLL_INTERVAL_NANOS;
+      }
+      scheduler.runFor(Scheduler.POLL_INTERVAL_NANOS);
     }
   }
 

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Simulated real time: one thread runs all events, ordered by time and then by creation. */
 public final class Scheduler {
+  public static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final @Nullable Consumer<String> traceOutput;
@@ -80,14 +81,14 @@ public final class Scheduler {
     now = Math.max(now, deadline);
   }
 
-  /** Runs until {@code condition} holds, polling it every 100 ms, and returns whether it did. */
+  /** Runs until {@code condition} holds, polling it at intervals, and returns whether it did. */
   public boolean runUntil(BooleanSupplier condition, long timeoutNanos) {
     long deadline = now + timeoutNanos;
     while (!condition.getAsBoolean()) {
       if (now >= deadline) {
         return false;
       }
-      runFor(MILLISECONDS.toNanos(100));
+      runFor(POLL_INTERVAL_NANOS);
     }
     return true;
   }

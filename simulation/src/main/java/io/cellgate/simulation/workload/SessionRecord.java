@@ -34,6 +34,7 @@ public final class SessionRecord {
   @Nullable DatabaseException error;
   long position;
   long endTime = -1;
+  boolean idleInTransaction;
 
   SessionRecord(int id, String routerId, SessionPlan plan, long startTime) {
     this.id = id;
@@ -56,6 +57,11 @@ public final class SessionRecord {
 
   public long getStartTime() {
     return startTime;
+  }
+
+  /** Returns whether the client is between two statements of a transaction that can hold locks. */
+  public boolean isIdleInTransaction() {
+    return idleInTransaction;
   }
 
   public boolean isFinished() {

@@ -76,6 +76,7 @@ final class SessionRun {
 
   private void scheduleStatement() {
     if (statementIndex < plan.statements().size()) {
+      record.idleInTransaction = statementIndex > 0 && session instanceof Transaction;
       Statement statement = plan.statements().get(statementIndex++);
       gateway.process().schedule(statement.delayNanos(), () -> startStatement(statement));
     } else if (plan.mode() == Mode.COMMIT && !interrupted) {
@@ -87,6 +88,7 @@ final class SessionRun {
   }
 
   private void startStatement(Statement statement) {
+    record.idleInTransaction = false;
     if (interrupted) {
       finishSession(createInterruption());
       return;
