@@ -49,7 +49,7 @@ final class EngineWriter {
     VersionStore versions = context.state().getVersions();
     long closedPosition = context.state().getClosedPosition();
     boolean hasSpareMemory = versions.getMemoryBytes() < limits.historyBytes() / 2;
-    evictionTarget = closedPosition - limits.historyNanos();
+    evictionTarget = getHistoryStart();
     if (versions.getMemoryBytes() < limits.historyBytes() * 3 / 4) {
       evictionTarget = Math.min(evictionTarget, evictionLimit.getAsLong());
     }
@@ -77,8 +77,16 @@ final class EngineWriter {
   boolean isBacklogged() {
     VersionStore versions = context.state().getVersions();
     return versions.getMemoryBytes() > context.limits().historyBytes()
-        && versions.hasChangeThrough(
-            context.state().getClosedPosition() - context.limits().historyNanos());
+        && versions.hasChangeThrough(getHistoryStart());
+  }
+
+  /** Evicts one step of a backlog, and returns whether there was one and the engine accepted it. */
+  boolean evictBacklog() {
+    return isBacklogged() && context.state().evictThrough(getHistoryStart());
+  }
+
+  private long getHistoryStart() {
+    return context.state().getClosedPosition() - context.limits().historyNanos();
   }
 
   void flushIfDue() {

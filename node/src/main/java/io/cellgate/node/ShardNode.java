@@ -164,6 +164,10 @@ public final class ShardNode {
         break;
       }
     }
+    // While the history is over its limit, almost every entry makes a new backlog.
+    if (!transfer.isInstalling() && engineWriter.evictBacklog()) {
+      scheduleApply();
+    }
     if (state.applyClosure(log.getClosure()) || entryCount > 0) {
       reads.onProgress();
       reporter.reportProgress();
