@@ -22,7 +22,9 @@ import org.jspecify.annotations.Nullable;
 /** Copies the tables of one shard into files, from where its stored state left off. */
 final class ShardExporter {
   private static final int MIN_PAGE_BYTES = 4 << 10;
-  private static final int MAX_PAGE_BYTES = 256 << 10;
+
+  /** With one page in flight, this allows 25 MB/s from a shard that is 40 ms away. */
+  private static final int MAX_PAGE_BYTES = 1 << 20;
 
   /** A limited rate comes in small pages, so that no one page keeps a node's core for long. */
   private static final int PAGES_PER_SECOND = 16;

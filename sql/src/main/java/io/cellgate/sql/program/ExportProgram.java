@@ -11,8 +11,10 @@ import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.schema.Keys;
 import io.cellgate.sql.schema.StoredRow;
 import io.cellgate.sql.schema.TableDefinition;
+import io.cellgate.sql.type.ValueBudget;
 import io.cellgate.sql.type.Values;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,11 +45,14 @@ public record ExportProgram(
     int pageBytes = new ByteReader(arguments).readVarInt();
     int[] outputColumns = columns.stream().mapToInt(Integer::intValue).toArray();
     StoredRow row = new StoredRow(table);
+    BooleanSupplier hasProducedTooMuch = ValueBudget.getPageEndTest();
     int scannedBytes = 0;
     try (Cursor cursor = view.scan(getRemainingRange(continuation), false)) {
       boolean hasRow = cursor.advance();
       // Defaults of added columns can make the output larger than the input.
-      while (hasRow && Math.max(scannedBytes, output.getSize()) < pageBytes) {
+      while (hasRow
+          && Math.max(scannedBytes, output.getSize()) < pageBytes
+          && !hasProducedTooMuch.getAsBoolean()) {
         byte[] rowBytes = cursor.getValue();
         scannedBytes += rowBytes.length;
         row.reset(rowBytes);

@@ -30,7 +30,8 @@ public final class ProgramDecoder implements ShardProgram.Decoder {
       case POINT_READ -> ValueBudget.limitProgram(PointReadProgram.readFrom(reader));
       case SELECT -> ValueBudget.limitProgram(SelectProgram.readFrom(reader));
       case INSERT -> ValueBudget.limitProgram(InsertProgram.readFrom(reader));
-      case EXPORT -> ValueBudget.limitProgram(ExportProgram.readFrom(reader));
+      case EXPORT ->
+          ValueBudget.limitProgram(ValueBudget.limitProgram(ExportProgram.readFrom(reader)));
       case MODIFY -> ValueBudget.limitProgram(ModifyProgram.readFrom(reader));
     };
   }
