@@ -13,9 +13,12 @@ and tried each suspicion on a real cluster of one or two shards.
 | An `INSERT` of 800 rows of `REPEAT('a', 16000000)` ran for 53 s in the router before its error | All rows were computed before any counted as query memory | The same budget: 0.1 s | `ExecutionTest` |
 | One `LIKE` with a pattern of 8,000 characters over 1,000 rows made its shard refuse all reads | The limit on a search applied to each row, and a page has 1,024. Hedges sent the page to the other copies | A search is charged to the budget, which ends a page after 4 MiB | `ExecutionTest` |
 | A row of 60 MB could be stored, which took 8 s | There was no limit but the packet size | Error 1118 above 20 MiB, so that every stored row can be updated within the budget | `ExecutionTest` |
-| Found by reading: a node queued replies without regard to the connection. At 160 MiB the transport closes it, which rolls back every transaction of that router loop | Only optional senders checked `isWritable` | Reads and batches wait while the connection is full. 200 concurrent reads of an 8 MB row all succeed | `ReplicaScenarioTest` |
+| Found by reading: a node queued replies without regard to the connection. At 160 MiB the transport closes it, which rolls back every transaction of that router loop | Only optional senders checked `isWritable` | Reads, and batches with a large result, wait while the connection is full. 200 concurrent reads of an 8 MB row all succeed | `ReplicaScenarioTest` |
 | Found by reading: `FOR UPDATE` of long absent keys held unbounded memory, and could exceed the largest log entry at PREPARE, which stops the primary | A lock counted as 160 bytes whatever its key, and the read set was bounded by count only | Key bytes count towards both limits | `OpenTransactionTest` |
 | Seed 5725: a rebuilt replica was still 34 s behind 30 s after the last fault | While the history is over its memory limit, almost every applied entry leaves a change to evict. Applying then stopped until the next maintenance run, so a copy applied a few entries per 100 ms. Any shard with enough writes to fill its history was affected | The apply slice evicts that backlog itself and continues. At 40 writes/s the lag fell from 400 ms to under 100 ms | `FullHistoryScenarioTest` |
+
+The first version made every batch wait for the connection. In seed 6001, deadlock probes kept a 2 KiB connection full,
+so the holder of the lock that they were sent for never ran.
 
 ### Why the budget is scoped to the thread
 
