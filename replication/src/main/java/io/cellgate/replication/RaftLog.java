@@ -1,5 +1,7 @@
 package io.cellgate.replication;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.replication.consensus.Consensus;
@@ -25,6 +27,9 @@ public final class RaftLog implements ReplicatedLog {
   /** Leaves room in a message for the smaller entries that share it. */
   public static final int MAX_PAYLOAD_BYTES = Connection.MAX_MESSAGE_BYTES - (2 << 20);
 
+  /** Polls are at most this far apart, so that a longer gap shows a stall of this process. */
+  private static final long MAX_POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
+
   private final ReplicationEnvironment environment;
   private final ReplicationOptions options;
   private final EventLoop loop;
@@ -36,6 +41,7 @@ public final class RaftLog implements ReplicatedLog {
   private final LocalCopy copy;
   private final Consensus consensus;
   private boolean pollRequested;
+  private long latestPollTime = Long.MAX_VALUE;
   private Cancellable timer = Cancellable.NONE;
   private long timerDeadline = Long.MAX_VALUE;
 
@@ -129,7 +135,12 @@ public final class RaftLog implements ReplicatedLog {
   private void pollConsensus() {
     // Votes, acknowledgements and commits happen only within a poll, so the mirror precedes them.
     updateMirror();
-    long deadline = consensus.poll();
+    long now = loop.nanoTime();
+    if (now > latestPollTime) {
+      consensus.onStall(now - latestPollTime);
+    }
+    latestPollTime = now + MAX_POLL_INTERVAL_NANOS;
+    long deadline = Math.min(consensus.poll(), latestPollTime);
     updateMirror();
     if (!consensus.isHoldingBatch()) {
       writer.flush();

@@ -1,5 +1,7 @@
 package io.cellgate.replication.consensus;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.cellgate.core.runtime.Counters;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.LogEntry;
@@ -31,6 +33,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class Consensus {
   private static final Logger LOGGER = LoggerFactory.getLogger(Consensus.class);
+
+  private static final long MAX_STALL_EXTENSION_NANOS = SECONDS.toNanos(2);
 
   private final LocalCopy copy;
   private final EntryLog log;
@@ -131,6 +135,19 @@ public final class Consensus {
       primary = null;
       election.awaitTimeout(copy.index, now);
       copy.listener.onDeposed();
+    }
+  }
+
+  /**
+   * Reports that this process did not run for {@code stallNanos}, which says nothing about the
+   * other copies. A large entry stalls all of them together. Leases are not extended.
+   */
+  public void onStall(long stallNanos) {
+    long extensionNanos = Math.min(stallNanos, MAX_STALL_EXTENSION_NANOS);
+    if (primary != null) {
+      primary.extendQuorumDeadline(extensionNanos);
+    } else if (follower != null) {
+      election.extendDeadline(extensionNanos);
     }
   }
 

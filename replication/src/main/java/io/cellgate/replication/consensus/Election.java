@@ -104,6 +104,10 @@ final class Election {
     return rank * stepNanos + copy.host.getRandom().nextLong(JITTER_NANOS);
   }
 
+  void extendDeadline(long nanos) {
+    deadline += nanos;
+  }
+
   long getDeadline() {
     return deadline;
   }

@@ -216,6 +216,10 @@ final class Primary {
     return now < leaseExpiry;
   }
 
+  void extendQuorumDeadline(long nanos) {
+    quorumDeadline += nanos;
+  }
+
   boolean hasLostQuorum(long now) {
     return now >= quorumDeadline;
   }
