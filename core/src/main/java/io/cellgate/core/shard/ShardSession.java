@@ -1,5 +1,6 @@
 package io.cellgate.core.shard;
 
+import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import java.util.List;
 
@@ -28,6 +29,9 @@ public interface ShardSession {
 
   /** Reports each page that a shard returns from now on. */
   default void setReadListener(ReadListener listener) {}
+
+  /** Makes the first batch fail with {@code error} wherever the router's cache cannot answer it. */
+  default void restrictToCache(DatabaseException error) {}
 
   /** Learns which copy served a read, and at which position. */
   @FunctionalInterface

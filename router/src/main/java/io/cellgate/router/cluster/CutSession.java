@@ -33,6 +33,7 @@ final class CutSession implements ShardSession {
   private boolean closed;
   private @Nullable Callback<?> running;
   private @Nullable ReadListener readListener;
+  private @Nullable DatabaseException cacheMissError;
   private @Nullable FrozenCut frozen;
   private @Nullable Set<Integer> unfinishedShards;
   private Cancellable freezeTimer = Cancellable.NONE;
@@ -85,6 +86,11 @@ final class CutSession implements ShardSession {
   @Override
   public void setReadListener(ReadListener listener) {
     readListener = listener;
+  }
+
+  @Override
+  public void restrictToCache(DatabaseException error) {
+    cacheMissError = error;
   }
 
   @Override
@@ -172,6 +178,10 @@ final class CutSession implements ShardSession {
         readListener.onRead(request.shard(), "cache", target.position());
       }
       callback.accept(new Reply.Rows(cached));
+      return;
+    }
+    if (cacheMissError != null && position == 0) {
+      callback.accept(new Reply.Failed(cacheMissError));
       return;
     }
     CopyCall.Listener listener =

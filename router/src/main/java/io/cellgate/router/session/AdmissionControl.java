@@ -4,7 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.EventLoop;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses the new work that one event loop has no time for. A request waits in its socket for as
@@ -13,6 +15,11 @@ import io.cellgate.core.runtime.EventLoop;
  */
 final class AdmissionControl {
   private static final long BATCH_BUDGET_NANOS = MILLISECONDS.toNanos(10);
+
+  /**
+   * When refusals alone fill a batch, this part of it still admits work, so writes never starve.
+   */
+  private static final int MIN_ADMITTED_SHARE_DIVISOR = 4;
 
   /** A loop whose batches all exceed the budget for this long is not just absorbing a burst. */
   private static final long BURST_NANOS = SECONDS.toNanos(1);
@@ -26,29 +33,32 @@ final class AdmissionControl {
   private long batchStartNanoTime;
   private long lastLongBatchNanoTime;
   private long backlogNanos;
+  private long budgetNanos;
   private boolean isOverloaded;
 
   AdmissionControl(EventLoop loop) {
     this.loop = loop;
   }
 
-  /** Throws {@link ClusterError#OVERLOADED} unless a statement or transaction may start. */
-  void requireAdmission() {
+  /** Returns null if a statement or transaction may start, or else the error that refuses it. */
+  @Nullable DatabaseException findRefusal() {
     if (!isInBatch) {
       // Tasks run after all ready connections have been read.
       isInBatch = true;
       batchStartNanoTime = loop.nanoTime();
       isOverloaded &= batchStartNanoTime - lastLongBatchNanoTime < RECOVERY_NANOS;
       loop.execute(finishBatchTask);
-    } else if (isOverloaded && loop.nanoTime() - batchStartNanoTime > BATCH_BUDGET_NANOS) {
-      throw ClusterError.OVERLOADED.toException("Refused: the router is overloaded");
+    } else if (isOverloaded && loop.nanoTime() - batchStartNanoTime > budgetNanos) {
+      return ClusterError.OVERLOADED.toException("Refused: the router is overloaded");
     }
+    return null;
   }
 
   private void finishBatch() {
     isInBatch = false;
     long now = loop.nanoTime();
     long durationNanos = now - batchStartNanoTime;
+    budgetNanos = Math.max(BATCH_BUDGET_NANOS, durationNanos / MIN_ADMITTED_SHARE_DIVISOR);
     if (durationNanos <= BATCH_BUDGET_NANOS) {
       backlogNanos = 0;
       return;

@@ -285,16 +285,24 @@ final class TransactionState {
 
   private ShardSession openSession(boolean writes, Catalog catalog) {
     // Not at BEGIN: a client that pipelines its statements would then run them under autocommit.
-    state.loop.admission.requireAdmission();
+    DatabaseException refusal = state.loop.admission.findRefusal();
     SessionSettings settings = state.getSettings();
     Cluster cluster = state.loop.cluster;
     minPosition = Math.max(state.getPosition(), catalog.getPosition());
     if (writes || readsPrimaries()) {
+      if (refusal != null) {
+        throw refusal;
+      }
       transaction = cluster.beginTransaction(minPosition, settings.lockWaitTimeoutNanos);
       savepoints.setStartId(transaction.createSavepoint());
       return attachSession(transaction);
     }
-    return attachSession(cluster.openCut(minPosition, settings.maxStalenessNanos));
+    ShardSession cut = cluster.openCut(minPosition, settings.maxStalenessNanos);
+    if (refusal != null) {
+      // An answer from the cache costs no more than the refusal.
+      cut.restrictToCache(refusal);
+    }
+    return attachSession(cut);
   }
 
   private ShardSession attachSession(ShardSession opened) {

@@ -18,7 +18,7 @@ class AdmissionControlTest {
     for (int batch = 0; batch < 20; batch++) {
       assertThat(runBatch(50, 1)).isEqualTo(50);
     }
-    assertThat(runBatch(50, 1)).isEqualTo(11);
+    assertThat(runBatch(50, 1)).isEqualTo(13);
     assertThat(runBatch(50, 1)).isEqualTo(11);
     assertThat(runBatch(5, 1)).isEqualTo(5);
   }
@@ -44,12 +44,12 @@ class AdmissionControlTest {
   private int runBatch(int requestCount, long millisPerRequest) {
     int admittedCount = 0;
     for (int request = 0; request < requestCount; request++) {
-      try {
-        admission.requireAdmission();
+      DatabaseException refusal = admission.findRefusal();
+      if (refusal == null) {
         admittedCount++;
         loop.advanceTime(MILLISECONDS.toNanos(millisPerRequest));
-      } catch (DatabaseException e) {
-        assertThat(e.getCode()).isEqualTo(9002);
+      } else {
+        assertThat(refusal.getCode()).isEqualTo(9002);
       }
     }
     loop.runNextTask();
