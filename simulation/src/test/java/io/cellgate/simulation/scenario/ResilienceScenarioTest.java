@@ -4,10 +4,13 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.node.NodeStatus;
 import io.cellgate.simulation.cluster.ClusterConfig;
 import io.cellgate.simulation.cluster.Member;
+import io.cellgate.simulation.cluster.SimulatedCluster;
 import io.cellgate.simulation.cluster.SimulatedNode;
+import io.cellgate.simulation.runtime.Machine;
 import io.cellgate.simulation.workload.Operation.Kind;
 import io.cellgate.simulation.workload.Row;
 import io.cellgate.simulation.workload.SessionPlan;
@@ -16,6 +19,8 @@ import io.cellgate.simulation.workload.SessionRecord;
 import io.cellgate.simulation.workload.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -103,11 +108,76 @@ class ResilienceScenarioTest extends Scenario {
     assertThat(reads).allMatch(read -> read.isSuccessful() && getDurationMillis(read) <= 10);
   }
 
+  @Test
+  void onlyCopyOfASiteKeepsItsReadsAndHandsOnThePrimaryRole() {
+    // The copies of site b miss the last entries, so the copy of site c wins the election.
+    Set<Machine> senders = SimulatedCluster.getMachines(cluster.getMembers("a"));
+    Set<Machine> receivers = SimulatedCluster.getMachines(cluster.getMembers("b"));
+    addFault(
+        cluster
+            .getNetwork()
+            .partition(
+                (sender, receiver) -> senders.contains(sender) && receivers.contains(receiver)));
+    run("a", planWrite(X));
+    cluster.getMembers("a").forEach(Member::crash);
+    AtomicBoolean wasPrimary = new AtomicBoolean();
+    List<SessionRecord> reads =
+        runRounds(
+            1200,
+            5,
+            _ -> {
+              wasPrimary.compareAndSet(
+                  false, getCopy(0, 4).findStatus().role() == NodeStatus.Role.PRIMARY);
+              return start("c", SessionPlan.create(Mode.CUT, Statement.create(Kind.SCAN, X)));
+            });
+
+    assertThat(wasPrimary).isTrue();
+    assertThat(getCopy(0, 4).findStatus().role()).isEqualTo(NodeStatus.Role.REPLICA);
+    assertThat(reads).allMatch(read -> read.isSuccessful() && getDurationMillis(read) <= 10);
+  }
+
+  @Test
+  void stallOfEveryCopyCausesNoElection() {
+    long term = getCopy(0, 0).findStatus().replication().term();
+    List<Cancellable> pauses = cluster.getCopies(0).stream().map(Member::pause).toList();
+    runForMillis(1500);
+    pauses.forEach(Cancellable::cancel);
+    runForMillis(3000);
+
+    assertThat(getCopy(0, 0).findStatus().role()).isEqualTo(NodeStatus.Role.PRIMARY);
+    assertThat(getCopy(0, 0).findStatus().replication().term()).isEqualTo(term);
+  }
+
+  @Test
+  void transactionIsNotRefusedByAReplicaThatHasJustCaughtUp() {
+    Cancellable pause = getCopy(0, 1).pause();
+    runForMillis(8000);
+    Statement scan = Statement.create(Kind.SCAN, X);
+    List<SessionRecord> reads =
+        runRounds(
+            80,
+            round -> {
+              if (round == 20) {
+                pause.cancel();
+              }
+              start("a", planWrite(X));
+              return start(
+                  "b", SessionPlan.create(Mode.CUT, scan, scan.withDelay(SECONDS.toNanos(1))));
+            });
+
+    assertThat(reads).allMatch(SessionRecord::isSuccessful);
+  }
+
   private List<SessionRecord> runRounds(int roundCount, IntFunction<SessionRecord> startRound) {
+    return runRounds(roundCount, ROUND_MILLIS, startRound);
+  }
+
+  private List<SessionRecord> runRounds(
+      int roundCount, int roundMillis, IntFunction<SessionRecord> startRound) {
     List<SessionRecord> sessions = new ArrayList<>();
     for (int round = 0; round < roundCount; round++) {
       sessions.add(startRound.apply(round));
-      runForMillis(ROUND_MILLIS);
+      runForMillis(roundMillis);
     }
     simulation.waitForSessions();
     return sessions;
