@@ -81,6 +81,11 @@ final class ReadCache {
       return null;
     }
     long resultPosition = result.readLong();
+    if (resultPosition == position) {
+      // The only hit that a key which changes all the time can have.
+      result.skip(result.readByte() * Integer.BYTES);
+      return new Page(result.readRaw(result.getRemaining()), null);
+    }
     long lowerPosition = Math.min(position, resultPosition);
     if (lowerPosition < window.start || resultPosition > window.end) {
       return null;
