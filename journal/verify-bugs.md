@@ -81,5 +81,5 @@ Nine of the simulator's patches were applied to real processes: 2 shards, 300 op
 | `abort-on-missing-record` | 2 min, pauses and partitions | **Nothing** |
 | `unverified-copy-votes` | 2 min, partitions and restored disks | **Nothing** |
 
-The last three need a fault within a window of milliseconds, which a few faults a minute do not hit. For such bugs the evidence
+The last three probably need a fault within a very short window, which a few faults a minute do not hit. For such bugs the evidence
 is the simulator's, not `verify`'s.
