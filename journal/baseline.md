@@ -1,6 +1,7 @@
 # Baseline
 
-Commit `da8cba6d71848c27d8d9977b9060c33f3e75dabe`. Later versions are measured against it.
+The tag `baseline` is commit `fc21eca8cf4fb683bffa1eb549629e8bcd8d4525`, and `bin/mvn verify` passes there. Later versions
+are measured against it. The figures below are from its parent, `da8cba6`, which lacks only the README.
 
 **The machine was shared and overloaded**: a 32-core AMD EPYC virtual machine (Temurin 25) that other builds and
 clusters kept at a load average of 33 to 67. The correctness, locality and memory results stand. The latency and CPU
@@ -77,3 +78,8 @@ was a backlog in the client: point reads get enough connections for a mean laten
 At this commit `SiteLossIT`, `PartitionIT`, `CrashRecoveryIT`, `ReplicaReadIT`, `BenchIT` and `DemoIT` pass (20 tests).
 `bin/cellgate demo` took 101 s from a fresh clone, build included, pinned to 2 of the shared cores, with Maven's
 dependencies already downloaded.
+
+## On a quiet machine
+
+32 cores running nothing else, 4 shards, `bench --read-rate 50000 --warmup 45s --duration 15s`, three runs: 3,050, 3,103 and
+3,116 reads per CPU second, point read p99 of 9.0 to 12.2 ms, and no wrong answer.

@@ -1,0 +1,51 @@
+# Caching point reads in the router
+
+## Problem
+
+A point read crosses two network hops, and MariaDB's crosses one. With sysbench on 4 server cores the baseline gave
+15,000 reads per CPU second against MariaDB's 33,700. A profile put 43 µs per read in the nodes (idle cost included),
+nearly half of a replica's time in RocksDB, and 34 µs in the router.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A row cache in the node, in front of JNI | Kept. Each read gets two keys, the table's guard and the row |
+| Merge identical reads in flight | Not built: a read is in flight for 0.3 ms, so only the hottest few keys would merge |
+| Nodes push changed keys to every router | Not built: at 256 shards it costs every router the whole write stream, read or not |
+| **The router asks for a shard's changes when its cut passes what it knows** | Kept |
+
+## How it stays correct
+
+A result computed at cut R holds at cut C if none of its keys changed between them. The node returns the hashes of the
+keys that a read touched, and on request the hashes and positions of all changes up to its resolved position. That
+request passes the same gate as a read, with a 4 s bound, and the router trusts the answer for 0.8 s of its own monotonic
+clock. A hash collision can only cause a miss. A shard's changes are fetched at most once in 16 reads, so a shard that
+is seldom read costs at most 6% more.
+
+One trap: the freshness floor of one copy must not be combined with the further-reaching change list of another. The first
+may still have an old transaction in doubt that the second has resolved above that floor.
+
+Records live in a ring of 256 KiB arrays, not as objects, so that 256 MiB of cache adds nothing to a collection's marking.
+
+## Numbers
+
+sysbench, Zipf keys, 1,000,000 rows, 128 connections, 4 server cores; single runs on one virtual machine.
+
+| Step | Reads per CPU second | Node µs per read |
+|---|---|---|
+| No cache, 1 router thread | 13,100 | 43 |
+| Both caches and closures, 1 thread | 17,000 | 22 |
+| The same, 3 threads | 39,800 to 40,000 | 5 |
+| One result store for all threads, not one each | 38,100 to 39,000 | 4 to 5 |
+
+The second row disappointed me: the cache worked, and the router's time did not move. See `read-path.md`. Sharing the
+store gained nothing here, since a third of the cache already held the hot rows. It stays because a router has a thread per
+core, and 32 private caches of 8 MiB would not.
+
+In the marketplace mix the hit rate is only 50 to 54%, because the keys that are read most are also written most.
+
+## The simulator did not test it at first
+
+It had 3 hits in 500 seeds, because every simulated request had unique arguments. With repeated reads it has about 30 a
+seed, and catches all five faults planted in the cache.
