@@ -87,24 +87,22 @@ def run_query(servers: list[Server], query: Query, order_count: int, options: ar
 
 
 def compare_servers(order_count: int, directory: Path, options: argparse.Namespace) -> None:
-    servers = [
-        Cellgate(directory / "cellgate", options.port, options.cellgate, options.link_rtt),
-        MariaDb(directory / "mariadb", options.port + 3, directory / "cellgate" / "secrets"),
-    ]
+    cellgate = Cellgate(directory / "cellgate", options.port, options.cellgate, options.link_rtt)
+    servers = [cellgate, MariaDb(directory / "mariadb", options.port + 3, cellgate.secrets_directory)]
     with ExitStack() as cleanup:
         for server in servers:
             cleanup.callback(server.stop_processes)
         for index, name in enumerate(options.configurations):
             for server in servers:
                 server.restart_with(CONFIGURATIONS[name])
-            servers[0].measure_idle_cpu()
-            print(f"\n{order_count:,} orders, {name}; idle cellgate uses {servers[0].idle_cpu_rate:.2f} cores\n")
+            print(f"\n{order_count:,} orders, {name}\n")
             print("| Milliseconds: median (range) | cellgate | CPU | MariaDB | CPU |\n|---|---|---|---|---|")
             if index == 0:
                 run_loads(servers, order_count, options.only.search, options.load_runs)
             for query in create_queries(order_count):
                 if options.only.search(query.name):
                     run_query(servers, query, order_count, options)
+            print(f"\nIdle, cellgate uses {cellgate.measure_idle_cores():.2f} cores, which its CPU column includes.")
 
 
 def main() -> None:

@@ -26,16 +26,16 @@ class Configuration:
 @dataclass(frozen=True)
 class Measurement:
     wall_seconds: float
-    cpu_seconds: float  # Of all server processes, above their idle rate.
+    cpu_seconds: float  # Of all server processes.
     row_digest: str  # Independent of the order of the rows.
 
 
 class Server(ABC):
-    def __init__(self, directory: Path, port: int) -> None:
+    def __init__(self, directory: Path, port: int, secrets_directory: Path) -> None:
         self.directory = directory
+        self.secrets_directory = secrets_directory
         self.port = port
         self.process_ids: list[int] = []
-        self.idle_cpu_rate = 0.0
         self.tls = False
 
     @abstractmethod
@@ -58,14 +58,14 @@ class Server(ABC):
             ticks += int(fields[11]) + int(fields[12])
         return ticks / os.sysconf("SC_CLK_TCK")
 
-    def measure_idle_cpu(self) -> None:
+    def measure_idle_cores(self) -> float:
         start_cpu = self.read_cpu_seconds()
         time.sleep(IDLE_SECONDS)
-        self.idle_cpu_rate = (self.read_cpu_seconds() - start_cpu) / IDLE_SECONDS
+        return (self.read_cpu_seconds() - start_cpu) / IDLE_SECONDS
 
     def run_client(self, script: bytes) -> bytes:
         command = ["mariadb", "--no-defaults", "-h127.0.0.1", f"-P{self.port}", "-uroot", "-NBqr"]
-        command += ["--ssl" if self.tls else "--skip-ssl", "app"]
+        command += [f"--ssl-ca={self.secrets_directory}/ca.crt" if self.tls else "--skip-ssl", "app"]
         environment = {**os.environ, "MYSQL_PWD": PASSWORD}
         return subprocess.run(command, input=script, stdout=subprocess.PIPE, check=True, env=environment).stdout
 
@@ -76,14 +76,14 @@ class Server(ABC):
         with ThreadPoolExecutor(connection_count) as executor:
             outputs = list(executor.map(self.run_client, scripts))
         wall_seconds = time.monotonic() - start_time
-        cpu_seconds = self.read_cpu_seconds() - start_cpu - wall_seconds * self.idle_cpu_rate
+        cpu_seconds = self.read_cpu_seconds() - start_cpu
         rows = sorted(b"".join(outputs).split(b"\n"))
         return Measurement(wall_seconds, cpu_seconds, hashlib.sha256(b"\n".join(rows)).hexdigest())
 
 
 class Cellgate(Server):
     def __init__(self, directory: Path, port: int, launcher: Path, link_rtt: str) -> None:
-        super().__init__(directory, port)
+        super().__init__(directory, port, directory / "secrets")
         self.launcher = launcher
         self.config_file = directory / "cluster.json"
         self.link_rtt = link_rtt
@@ -123,8 +123,7 @@ class Cellgate(Server):
 
 class MariaDb(Server):
     def __init__(self, directory: Path, port: int, secrets_directory: Path) -> None:
-        super().__init__(directory, port)
-        self.secrets_directory = secrets_directory
+        super().__init__(directory, port, secrets_directory)
         self.process: subprocess.Popen[bytes] | None = None
 
     def start_processes(self, configuration: Configuration) -> None:

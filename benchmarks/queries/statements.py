@@ -11,6 +11,10 @@ ORDER_COLUMNS = """(buyer_id BIGINT, id INT, seller_id INT NOT NULL, status VARC
   created DATETIME, note VARCHAR(100), PRIMARY KEY (buyer_id, id), KEY by_seller (seller_id, created))"""
 
 
+def split_list(values: list[str], batch_size: int) -> list[list[str]]:
+    return [values[start:start + batch_size] for start in range(0, len(values), batch_size)]
+
+
 @dataclass(frozen=True)
 class Load:
     """Fills an empty table. A later load of the same table replaces it."""
@@ -21,12 +25,14 @@ class Load:
     rows: list[str]
     rows_per_insert: int
     connection_count: int
+    inserts_per_transaction: int = 1
 
     def create_inserts(self) -> list[str]:
-        return [
-            f"INSERT INTO {self.table} VALUES {','.join(self.rows[start:start + self.rows_per_insert])}"
-            for start in range(0, len(self.rows), self.rows_per_insert)
-        ]
+        row_batches = split_list(self.rows, self.rows_per_insert)
+        inserts = [f"INSERT INTO {self.table} VALUES {','.join(rows)}" for rows in row_batches]
+        if self.inserts_per_transaction == 1:
+            return inserts
+        return [";\n".join(["BEGIN", *batch, "COMMIT"]) for batch in split_list(inserts, self.inserts_per_transaction)]
 
 
 @dataclass(frozen=True)
@@ -74,6 +80,7 @@ def create_loads(order_count: int) -> list[Load]:
         Load("Load buyers, 8 connections", "buyers", buyer_columns, buyers, 1000, 8),
         Load("Load orders, 2,000 per INSERT", "orders", ORDER_COLUMNS, orders, 2000, 1),
         Load("Load orders, 10,000 per INSERT", "orders", ORDER_COLUMNS, orders, 10_000, 1),
+        Load("Load orders, 10 INSERTs per COMMIT", "orders", ORDER_COLUMNS, orders, 2000, 1, 10),
         Load("Load orders, 8 connections", "orders", ORDER_COLUMNS, orders, 2000, 8),
         Load("Load one shard, 8 connections", "hot_orders", ORDER_COLUMNS, hot_orders, 1000, 8),
         Load("Load wide rows, 8 connections", "documents", document_columns, documents, 50, 8),
