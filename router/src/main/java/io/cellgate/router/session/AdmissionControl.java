@@ -27,9 +27,12 @@ final class AdmissionControl {
   /** Overload ends once no batch has exceeded the budget for this long. */
   private static final long RECOVERY_NANOS = MILLISECONDS.toNanos(200);
 
+  /** So few requests are not a queue, however long they take: a bulk INSERT exceeds the budget. */
+  private static final int MIN_ADMITTED_COUNT = 8;
+
   private final EventLoop loop;
   private final Runnable finishBatchTask = this::finishBatch;
-  private boolean isInBatch;
+  private int batchRequestCount;
   private long batchStartNanoTime;
   private long lastLongBatchNanoTime;
   private long backlogNanos;
@@ -42,20 +45,21 @@ final class AdmissionControl {
 
   /** Returns null if a statement or transaction may start, or else the error that refuses it. */
   @Nullable DatabaseException findRefusal() {
-    if (!isInBatch) {
+    if (++batchRequestCount == 1) {
       // Tasks run after all ready connections have been read.
-      isInBatch = true;
       batchStartNanoTime = loop.nanoTime();
       isOverloaded &= batchStartNanoTime - lastLongBatchNanoTime < RECOVERY_NANOS;
       loop.execute(finishBatchTask);
-    } else if (isOverloaded && loop.nanoTime() - batchStartNanoTime > budgetNanos) {
+    } else if (isOverloaded
+        && batchRequestCount > MIN_ADMITTED_COUNT
+        && loop.nanoTime() - batchStartNanoTime > budgetNanos) {
       return ClusterError.OVERLOADED.toException("Refused: the router is overloaded");
     }
     return null;
   }
 
   private void finishBatch() {
-    isInBatch = false;
+    batchRequestCount = 0;
     long now = loop.nanoTime();
     long durationNanos = now - batchStartNanoTime;
     budgetNanos = Math.max(BATCH_BUDGET_NANOS, durationNanos / MIN_ADMITTED_SHARE_DIVISOR);

@@ -34,6 +34,14 @@ class AdmissionControlTest {
   }
 
   @Test
+  void admitsAFewRequestsThatEachExceedTheBudget() {
+    for (int batch = 0; batch < 20; batch++) {
+      assertThat(runBatch(8, 30)).isEqualTo(8);
+    }
+    assertThat(runBatch(20, 30)).isEqualTo(8);
+  }
+
+  @Test
   void oneLongPauseIsNotOverload() {
     runBatch(1, 10_000);
 
