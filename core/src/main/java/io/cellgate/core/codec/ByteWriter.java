@@ -128,7 +128,9 @@ public final class ByteWriter {
 
   private void reserve(int length) {
     if (length > buffer.length - size) {
-      buffer = Arrays.copyOf(buffer, Math.max(Math.addExact(size, length), 2 * buffer.length));
+      // The margin keeps the few bytes after one large value from doubling its buffer.
+      int capacity = Math.addExact(Math.addExact(size, length), length / 64);
+      buffer = Arrays.copyOf(buffer, Math.max(capacity, 2 * buffer.length));
     }
   }
 }

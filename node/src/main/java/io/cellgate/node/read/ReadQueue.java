@@ -25,6 +25,11 @@ final class ReadQueue {
 
   private static final long UNWRITABLE_RETRY_NANOS = MILLISECONDS.toNanos(1);
 
+  /**
+   * A longer wait for the next slice is a stall, such as a collection, and not a sign of overload.
+   */
+  private static final long MAX_SLICE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
   private record Task(Call call, boolean laterPage, Runnable work, long enqueueNanoTime) {}
 
   private final NodeContext context;
@@ -37,6 +42,7 @@ final class ReadQueue {
   private final LongAdder overloadRefusals;
   private boolean scheduled;
   private long busySinceNanoTime;
+  private long lastSliceNanoTime;
 
   ReadQueue(NodeContext context) {
     this.context = context;
@@ -100,6 +106,10 @@ final class ReadQueue {
 
   private void runSlice() {
     long start = context.loop().nanoTime();
+    if (start - lastSliceNanoTime > MAX_SLICE_INTERVAL_NANOS) {
+      busySinceNanoTime = start;
+    }
+    lastSliceNanoTime = start;
     long now = start;
     for (int count = 0;
         count < MAX_READS_PER_SLICE && now - start < SLICE_NANOS && !firstPages.isEmpty();
