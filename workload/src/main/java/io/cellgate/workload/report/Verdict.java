@@ -4,12 +4,15 @@ import java.util.Locale;
 
 /** Whether a scenario met one criterion, with the measured value. */
 public record Verdict(String criterion, String measured, boolean passed) {
-  /** Passes if {@code value} is at most {@code limit}. An infinite value fails. */
+  /**
+   * Passes if {@code value} is at most {@code limit}. An infinite limit, from a failed reference,
+   * fails.
+   */
   public static Verdict requireAtMost(String quantity, double value, double limit, String unit) {
     return new Verdict(
         quantity + " <= " + formatValue(limit, unit),
         formatValue(value, unit),
-        value <= limit && Double.isFinite(value));
+        value <= limit && Double.isFinite(limit));
   }
 
   public static Verdict requireAtLeast(String quantity, double value, double limit, String unit) {

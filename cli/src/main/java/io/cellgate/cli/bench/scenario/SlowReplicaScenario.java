@@ -87,7 +87,7 @@ final class SlowReplicaScenario implements FaultScenario {
             P99_LIMIT_FACTOR * unaffected.selectBeforeFault().getP99Millis(),
             "ms"),
         Verdict.requireAtMost(
-            "detection: p99 of the site's point reads in the fault's second second",
+            "detection: p99 of the site's point reads from 1 to 2 s after the fault",
             localSite
                 .selectClasses(RequestClass.POINT_READ)
                 .selectSeconds(detectedSecond, detectedSecond + 1)
