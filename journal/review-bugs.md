@@ -15,7 +15,8 @@ and tried each suspicion on a real cluster of one or two shards.
 | A row of 60 MB could be stored, which took 8 s | There was no limit but the packet size | Error 1118 above 20 MiB, so that every stored row can be updated within the budget | `ExecutionTest` |
 | Found by reading: a node queued replies without regard to the connection. At 160 MiB the transport closes it, which rolls back every transaction of that router loop | Only optional senders checked `isWritable` | Reads, and batches with a large result, wait while the connection is full. 200 concurrent reads of an 8 MB row all succeed | `ReplicaScenarioTest` |
 | Found by reading: `FOR UPDATE` of long absent keys held unbounded memory, and could exceed the largest log entry at PREPARE, which stops the primary | A lock counted as 160 bytes whatever its key, and the read set was bounded by count only | Key bytes count towards both limits | `OpenTransactionTest` |
-| Seed 5725: a rebuilt replica was still 34 s behind 30 s after the last fault | While the history is over its memory limit, almost every applied entry leaves a change to evict. Applying then stopped until the next maintenance run, so a copy applied a few entries per 100 ms. Any shard with enough writes to fill its history was affected | The apply slice evicts that backlog itself and continues. At 40 writes/s the lag fell from 400 ms to under 100 ms | `FullHistoryScenarioTest` |
+| 150 writes of 8 MB that queued for one locked row ended the primary with `OutOfMemoryError` | A waiting request holds its arguments, and only the number of requests was limited | `RequestMemory`: unanswered requests may use an eighth of the heap, and the rest get error 9002 | `MemoryLimitScenarioTest` |
+| Seed 5725: a rebuilt replica was still 34 s behind 30 s after the last fault | While the history is over its memory limit, almost every applied entry leaves a change to evict. Applying then stopped until the next maintenance run, so a copy applied a few entries per 100 ms. Any shard with enough writes to fill its history was affected | The apply slice evicts that backlog itself and continues. At 40 writes/s the lag fell from 400 ms to under 100 ms | `MemoryLimitScenarioTest` |
 
 The first version made every batch wait for the connection. In seed 6001, deadlock probes kept a 2 KiB connection full,
 so the holder of the lock that they were sent for never ran.

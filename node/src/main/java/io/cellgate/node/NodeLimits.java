@@ -9,7 +9,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * @param historyNanos how far below its closed position a copy can read
  * @param maxPinnedHistoryNanos how far open read-write transactions can extend that on a primary
  * @param historyBytes recent versions in memory; above it bulk writes wait, above twice it all do.
- *     The row cache may use as much again
+ *     The row cache and the unanswered requests may each use as much again
  * @param maxTransactionBytes one transaction's writes and locks on this shard, as held in memory
  * @param outcomeRetentionNanos the least time for which a commit's outcome can be asked for
  * @param inDoubtTimeoutNanos how long a participant waits for RESOLVE before it asks the others

@@ -3,6 +3,7 @@ package io.cellgate.node;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.position.PositionClock;
 import io.cellgate.core.runtime.Counters;
 import io.cellgate.core.runtime.EventLoop;
@@ -16,6 +17,7 @@ import io.cellgate.node.read.ReadService;
 import io.cellgate.node.service.Call;
 import io.cellgate.node.service.NodeContext;
 import io.cellgate.node.service.ProgramRunner;
+import io.cellgate.node.service.RequestMemory;
 import io.cellgate.node.state.ShardState;
 import io.cellgate.node.state.StateTransfer;
 import io.cellgate.replication.LogEntry;
@@ -49,6 +51,7 @@ public final class ShardNode {
   private final FrozenReads frozenReads;
   private final EngineWriter engineWriter;
   private final CopyReporter reporter;
+  private final RequestMemory requestMemory;
   private @Nullable PrimaryTerm primary;
 
   /** The first entry of the term that this copy was elected for and has not started serving. */
@@ -85,6 +88,7 @@ public final class ShardNode {
     this.frozenReads = new FrozenReads(context, frozenCuts, reads);
     this.engineWriter = new EngineWriter(context, engine, frozenCuts::getEvictionLimit);
     this.reporter = new CopyReporter(context, () -> !draining && reads.isReadable());
+    this.requestMemory = new RequestMemory(limits.historyBytes());
     network.listen(Service.SHARD, RequestHandler::new);
     network.listen(Service.TRACKING, reporter::accept);
     loop.schedule(MAINTENANCE_INTERVAL_NANOS, this::runMaintenance);
@@ -276,8 +280,16 @@ public final class ShardNode {
 
     @Override
     public void onMessage(ByteReader message) {
-      Call call =
-          new Call(connection, NodeLink.readEnvelope(message, context.clock()), context.clock());
+      long requestId = NodeLink.readEnvelope(message, context.clock());
+      Runnable releaseMemory = requestMemory.tryReserve(message.getRemaining());
+      if (releaseMemory == null) {
+        new Call(connection, requestId, context.clock(), () -> {})
+            .fail(
+                ClusterError.OVERLOADED,
+                "Refused: copy " + context.spec().id() + " holds too many large requests");
+        return;
+      }
+      Call call = new Call(connection, requestId, context.clock(), releaseMemory);
       switch (Request.readFrom(message)) {
         case Request.Pinned request -> reads.submit(call, request);
         case Request.ForFrozenCut request -> frozenReads.handle(call, request, primary != null);

@@ -19,7 +19,7 @@ public interface Connection {
    */
   void send(Message message);
 
-  /** Returns false while so much is queued that optional senders should wait. */
+  /** Returns false while so much is queued that optional senders should wait; true once closed. */
   boolean isWritable();
 
   /** Closes the connection. The handler's {@code onClose} follows later, not within this call. */

@@ -7,8 +7,10 @@ import io.cellgate.transport.protocol.NodeLink;
 import io.cellgate.transport.protocol.Reply;
 
 /** A received request, which is answered at most once. */
-public record Call(Connection connection, long requestId, PositionClock clock) {
+public record Call(
+    Connection connection, long requestId, PositionClock clock, Runnable onAnswered) {
   public void reply(Reply reply) {
+    onAnswered.run();
     if (requestId != NodeLink.ONE_WAY) {
       NodeLink.writeFrame(connection, requestId, clock, reply);
     }

@@ -95,7 +95,7 @@ final class SimulatedConnection implements Connection {
 
   @Override
   public boolean isWritable() {
-    return !closed && bytesInFlight < network.options.writableBytes();
+    return closed || bytesInFlight < network.options.writableBytes();
   }
 
   @Override
