@@ -6,8 +6,10 @@ import io.cellgate.storage.Write;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.SequencedSet;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -24,21 +26,19 @@ public final class IntentIndex {
 
   private final List<Intent> largeIntents = new ArrayList<>();
 
+  /**
+   * In log order, and newer than all in {@link #entriesByKey}. Reads at the site cut never search a
+   * replica's intents, so most are removed before their keys are indexed.
+   */
+  private final SequencedSet<Intent> unindexed = new LinkedHashSet<>();
+
   public void add(Intent intent) {
-    if (intent.getWrites().size() > MAX_INDEXED_WRITES) {
-      largeIntents.add(intent);
-      return;
-    }
-    for (Write write : intent.getWrites()) {
-      entriesByKey
-          .computeIfAbsent(write.key(), _ -> new ArrayDeque<>(1))
-          .addLast(new Entry(intent, write));
-    }
+    unindexed.add(intent);
   }
 
   /** Removes {@code intent}, which is the oldest on each of its keys, and notifies its waiters. */
   public void remove(Intent intent) {
-    if (!largeIntents.remove(intent)) {
+    if (!unindexed.remove(intent)) {
       for (Write write : intent.getWrites()) {
         entriesByKey.computeIfPresent(
             write.key(),
@@ -51,9 +51,21 @@ public final class IntentIndex {
     intent.notifyWaiters();
   }
 
+  private NavigableMap<byte[], Deque<Entry>> getEntriesByKey() {
+    while (!unindexed.isEmpty()) {
+      Intent intent = unindexed.removeFirst();
+      for (Write write : intent.getWrites()) {
+        entriesByKey
+            .computeIfAbsent(write.key(), _ -> new ArrayDeque<>(1))
+            .addLast(new Entry(intent, write));
+      }
+    }
+    return entriesByKey;
+  }
+
   /** Returns an intent on {@code key} at or below {@code position}, or null. */
   public @Nullable Intent findBlocking(byte[] key, long position) {
-    Deque<Entry> entries = entriesByKey.get(key);
+    Deque<Entry> entries = getEntriesByKey().get(key);
     if (entries != null && entries.getFirst().intent().getPosition() <= position) {
       return entries.getFirst().intent();
     }
@@ -68,7 +80,7 @@ public final class IntentIndex {
   /** Returns the first entry at or below {@code position} that a scan of {@code range} meets. */
   @Nullable Entry findBlocking(KeyRange range, boolean descending, long position) {
     Entry first = null;
-    for (Deque<Entry> entries : range.selectFrom(entriesByKey, descending).values()) {
+    for (Deque<Entry> entries : range.selectFrom(getEntriesByKey(), descending).values()) {
       if (entries.getFirst().intent().getPosition() <= position) {
         first = entries.getFirst();
         break;
@@ -135,7 +147,7 @@ public final class IntentIndex {
   }
 
   private @Nullable Entry findNewestIndexed(byte[] key) {
-    Deque<Entry> entries = entriesByKey.get(key);
+    Deque<Entry> entries = getEntriesByKey().get(key);
     if (entries != null) {
       for (Entry entry : entries.reversed()) {
         if (entry.intent().getCommitPosition() != Intent.UNDECIDED) {

@@ -39,6 +39,19 @@ class ShardStateTest {
   }
 
   @Test
+  void resolvedPrepareBlocksNothingWhetherOrNotAReadSearchedIt() {
+    apply(10, PREPARE);
+    apply(30, new Command.Resolve(ID, 20));
+    assertThat(state.getInDoubt().findBlocking(KEY, 30)).isNull();
+
+    TransactionId nextId = new TransactionId(35, 1);
+    apply(40, new Command.Prepare(nextId, PREPARE.writeSet(), List.of(), List.of(0, 1)));
+    assertThat(state.getInDoubt().findBlocking(KEY, 40)).isNotNull();
+    apply(60, new Command.Resolve(nextId, 50));
+    assertThat(state.getInDoubt().findBlocking(KEY, 60)).isNull();
+  }
+
+  @Test
   void resolveMakesWritesVisibleAtTheCommitPosition() {
     apply(10, PREPARE);
     apply(30, new Command.Resolve(ID, 20));
