@@ -5,9 +5,17 @@ import org.jspecify.annotations.Nullable;
 
 /** The recent versions of one key, oldest first. A hot key has thousands, so reads bisect. */
 public final class VersionChain {
-  private Version[] versions = new Version[1];
+  /** Where {@link ChainIndex} holds this chain. */
+  ChainIndex.Leaf leaf;
+
+  private Version[] versions;
   private int start;
-  private int end;
+  private int end = 1;
+
+  VersionChain(Version firstVersion, ChainIndex.Leaf leaf) {
+    this.versions = new Version[] {firstVersion};
+    this.leaf = leaf;
+  }
 
   void add(Version version) {
     if (end == versions.length) {

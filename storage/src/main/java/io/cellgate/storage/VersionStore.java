@@ -7,7 +7,6 @@ import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.KeyRange;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
@@ -54,7 +53,11 @@ public final class VersionStore {
   /** Results of the engine's point reads. A hit saves the JNI call and the search. */
   private final ByteCache rowCache;
 
-  private final NavigableMap<byte[], VersionChain> chains = new TreeMap<>(KeyRange.KEY_ORDER);
+  private final ChainIndex chains = new ChainIndex();
+
+  /** The chain of each version in {@link #changes}, in the same order. */
+  private final Deque<VersionChain> chainsInLogOrder = new ArrayDeque<>();
+
   private final Deque<Change> changes = new ArrayDeque<>();
   private long floorPosition;
   private long floorIndex;
@@ -98,22 +101,22 @@ public final class VersionStore {
     int endIndex = Math.min(versions.size(), stagedCount + maxCount);
     for (; stagedCount < endIndex; stagedCount++) {
       Version version = versions.get(stagedCount);
-      chains.computeIfAbsent(version.write().key(), _ -> new VersionChain()).add(version);
+      chainsInLogOrder.addLast(chains.addVersion(version));
     }
     return stagedCount == versions.size();
   }
 
   /** Returns the versions of {@code key} that are still in memory. */
   public @Nullable VersionChain findChain(byte[] key) {
-    return chains.get(key);
+    return chains.findChain(key);
   }
 
-  public Collection<VersionChain> findChains(KeyRange range) {
-    return range.selectFrom(chains, false).values();
+  public Iterable<VersionChain> findChains(KeyRange range) {
+    return () -> chains.iterateChains(range, false);
   }
 
   public byte @Nullable [] get(byte[] key, long position) {
-    VersionChain chain = chains.get(key);
+    VersionChain chain = chains.findChain(key);
     Version version = chain == null ? null : chain.findAt(position);
     return version == null ? getStored(key) : version.write().value();
   }
@@ -152,7 +155,7 @@ public final class VersionStore {
   /** Scans at {@code position}, and passes every chain up to the cursor to {@code onChain}. */
   public Cursor scan(
       KeyRange range, boolean descending, long position, Consumer<VersionChain> onChain) {
-    Iterator<VersionChain> remaining = range.selectFrom(chains, descending).values().iterator();
+    Iterator<VersionChain> remaining = chains.iterateChains(range, descending);
     Supplier<@Nullable Write> overlay =
         () -> {
           while (remaining.hasNext()) {
@@ -181,8 +184,8 @@ public final class VersionStore {
   /** Freezes the cut {@code position}, at or below which no PREPARE may be in doubt. */
   public FrozenView freeze(long position) {
     NavigableMap<byte[], Write> overlay = new TreeMap<>(KeyRange.KEY_ORDER);
-    for (VersionChain chain : chains.values()) {
-      Version version = chain.findAt(position);
+    for (Iterator<VersionChain> remaining = chains.iterateAllChains(); remaining.hasNext(); ) {
+      Version version = remaining.next().findAt(position);
       if (version != null) {
         overlay.put(version.write().key(), version.write());
       }
@@ -229,10 +232,7 @@ public final class VersionStore {
 
   private void removeOldestChange() {
     Change change = changes.removeFirst();
-    for (Version version : change.versions()) {
-      chains.computeIfPresent(
-          version.write().key(), (_, chain) -> chain.removeOldest() ? chain : null);
-    }
+    change.versions().forEach(_ -> chains.removeOldestVersion(chainsInLogOrder.removeFirst()));
     memoryBytes -= change.getMemoryBytes();
     floorIndex = change.index();
     floorPosition = change.position();
