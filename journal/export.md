@@ -1,0 +1,53 @@
+# Holding a cut for an export
+
+## Problem
+
+An export reads 11.7 GB per shard at one cut for up to two hours, while writes go on. A node keeps only 7 s of versions. The first frozen
+cut was a RocksDB snapshot plus an in-memory overlay. It died with the process, so a rolling restart would end a night's export, and
+nobody could tell what it cost on disk.
+
+## Options
+
+| Option | Memory | Disk | Survives a restart | Verdict |
+|---|---|---|---|---|
+| Hold back version cleanup | Grows with every write | The log cannot be truncated | Only by replaying that log | Not built; see the numbers below |
+| RocksDB snapshot and overlay | The overlay | At most one old version per key, inside live files, where it cannot be measured | No | Kept for a cut's first seconds, since it needs no I/O |
+| Checkpoint with the overlay written in | An 8 MiB cache for all cuts | Replaced files, which can be counted | Yes | Chosen |
+
+A checkpoint is taken off the event loop, so it catches the engine at some later entry than the snapshot did. That is harmless while the entry is
+at or below the cut: the overlay has the cut's value of every key that changed in between. Eviction therefore pauses at the cut for at most
+10 s, and only while memory allows. The checkpoint's own stored entry is then checked, so correctness does not rest on that pause.
+A SQL snapshot becomes a checkpoint at its first renewal, which spares short snapshots and hedged duplicates a flush.
+
+The plan was two holders per shard. Two are not enough: after a site loss the surviving holder can be elected primary, and primaries
+serve no export. One replica in each site always leaves a replica. The price is a third copy's retained files.
+
+The export talks to nodes directly. Its cut is the highest clock that they report, so it needs no site cut and no router, and the nodes
+check freshness as for any read. Workers split shards by index. Claiming shards dynamically would give them all to the first worker,
+because at the default rate a worker runs all its shards at once.
+
+CSV escapes formula-like text by default. That changes values such as `+49 30 1234`, which a finance job may not want, so the escape is
+reversible and `raw-csv` omits it.
+
+## Speed
+
+16 million orders, 3,058 MB, Parquet, on one 8-core virtual machine; CPU seconds. The hosts were shared, and the same worker code took 30 s
+in one batch and 40 s in the next, so only rows of one batch compare. Batch A has one run per row, and B has five.
+
+| Batch | Change | Nodes | Workers | MB/s | Kept |
+|---|---|---|---|---|---|
+| A | 256 KiB pages, zstd level 1 | 17.2 | 31.6 | 267 | |
+| A | No statistics for long text | 19.0 | 30.7 | 290 | No: within the noise |
+| A | Also 1 MiB pages | 15.1 | 31.7 | 332 | Yes. Across 40 ms, one 256 KiB page in flight would cap a shard at 6 MB/s |
+| A | Also zstd level -1 (files +48%) | 15.6 | 31.4 | 327 | No |
+| A | Also zstd level -5 (files +79%) | 15.1 | 30.6 | 333 | No |
+| A | 1 MiB pages, level 1, the parallel collector | 15.3 | 29.6 | 333 | Yes |
+| B | As committed | 19.7 to 24.4 | 38 to 41 | 227 to 248 | |
+| B | Adjacent columns in one copy, a presized page, 128 KiB readahead | 19.0 to 23.5 | 39 to 43 | 224 to 247 | No: within the noise |
+
+The best run was 71 MB/s per core and the final ones 48 to 51, against a target of 100. A worker's profile is 30% zstd, 34% compiled Java (mostly parquet-java's
+per-value calls and text parsing), 18% JVM and 16% kernel. The guess that a lighter compression level would remove a quarter was wrong:
+the total did not move, probably because hashing and writing the larger files costs as much. A node spends 0.7 to 1.4 µs per row, of which RocksDB is 28%
+and the JVM, with three JNI calls per row, 19%. Untried: writing Parquet pages without the column writers, reading values into a reused
+buffer, and blocks above 4 KiB. No one of them can double the rate.
+
