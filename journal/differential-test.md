@@ -62,7 +62,37 @@ Of the 4,292 refusals for seeds 300-419, 75% compare, sort or group JSON values,
 for any other column. Another 12% change a shard key, 11% are functions and subqueries included to check that they are
 refused, and 2% mix two case-sensitive collations.
 
-A one-off run that fed every function operands of arbitrary types (15,000 statements) gave 367 mismatches. A sample by
-function showed the EXTRACT bug. The others in it were documented differences, the result type of an all-NULL expression, or
-edge cases left as they are: invalid dates and times give NULL where MariaDB gives 0, and `CAST(-7.0 AS UNSIGNED)` wraps
-where MariaDB gives 0. This mode is not part of the test.
+## Operands of mixed types
+
+The generator first gave each function operands of its own types. A one-off run with arbitrary types gave 367 mismatches in 15,000
+statements, and the guess that they were documented differences and harmless edge cases was wrong. `MixedTypeGenerator` now makes one
+query and one write in 13, and each seed picks its `collation_connection`.
+
+| Mismatch | Root cause | Now |
+|---|---|---|
+| `date <> text` dropped rows with invalid text | NULL, where both servers compare a zero date | 1235 |
+| `MONTH('0000-00-00')`, `MINUTE('2024-01-02')`, a date followed by other text | Both servers read zero dates and prefixes | 1235 |
+| `'2024-01-02'` assigned to `TIME` stored midnight | Parsed as a date and time | 1292 |
+| 23:59:59.555 stored 235960 in an integer | Rounded as a number, not as a time | 1235 |
+| `INSTR('abcdefg', 'é')` was 5; `FIND_IN_SET` missed `ß` = `ss` | Compared character by character; both servers compare byte ranges | Fixed |
+| `'9223372036854775808' DIV 10` lost digits | Text became a DOUBLE; `DIV` takes a DECIMAL | Fixed |
+| `CONCAT(float)` had 8 digits; `IFNULL(tinyint, float)` was a DOUBLE | Both servers print 6 digits, and keep FLOAT | Fixed |
+| `- -9223372036854775808` overflowed; `'2024-1-2'` to `TINYINT` was 1265, not 1264 | Result type; order of checks | Fixed |
+| JSON mixed with text took `utf8mb4_0900_bin` | Its collation is `utf8mb4_bin` | Fixed |
+| A negative DECIMAL cast to `UNSIGNED`; dates with unsigned integers or `DIV`; a short number as a date; a long DOUBLE or a FLOAT assigned to a string; bytes as a date or as text; a string against candidates of several types; `LOCATE('', s, n)` | Rules that cellgate lacks, or on which the servers may differ | 1235 |
+| `x'FFFE'` and `ENUM` as numbers, invalid JSON, the ranges of `FROM_UNIXTIME`, `TIMEDIFF` and `ROUND`, digits of a string plus an interval | MySQL and MariaDB differ | Documented; not generated |
+| Counts and intervals wrap around; `RPAD(1, 3, 'é')` pads in latin1; a repeated string that is too long is NULL | MariaDB's behaviour | Not generated |
+
+| Seeds | Statements | Mismatches | Notes |
+|---|---|---|---|
+| 5000-5029 | 15,000 | 384 | In-memory, mixed-type queries only |
+| 5100-5179 | 30,191 | 268 | After the first fixes; adds mixed-type assignments |
+| 5200-5399 | 100,000 | 23 | Mixed types only; 21% refused |
+| 5400-5599 | 100,000 | 8 | |
+| 5800-5899 | 50,000 | 1 | The `DIV` bug |
+| 6000-6159 | 80,000 | 1 | The whole generator, with new functions: `FIND_IN_SET` on a list of fewer bytes |
+| 20000-20199 | 100,000 | 1 | Real cluster. A defect of the test: `DISTINCT` chose `'a'` and MariaDB `'a\0\0\0'`, which the collation finds equal but the test's folding did not. It now drops NUL |
+| 21000-21199 | 100,000 | 2 | Real cluster. MariaDB makes `ROUND(bigint, -1)` a DECIMAL, and its `FIELD` finds -1 equal to 2^64 - 1. Both are now documented and not generated |
+| 22000-22199 | 100,000 | 0 | Real cluster, unseen seeds; 8,143 refused |
+
+Each run on new seeds found rarer cases, so more remain at about this rate. Mixed types are checked one operation deep.

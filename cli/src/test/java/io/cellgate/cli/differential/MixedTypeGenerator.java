@@ -16,7 +16,8 @@ final class MixedTypeGenerator {
   private static final List<String> OPERATIONS =
       ExpressionGenerator.getOperations()
           // MariaDB's Unix times end in 2038, and its times at 838:59:59.999999.
-          .filter(template -> !template.matches("(FROM_UNIXTIME|TIMEDIFF).*"))
+          // Its FIELD finds -1 equal to 2^64 - 1.
+          .filter(template -> !template.matches("(FROM_UNIXTIME|TIMEDIFF|FIELD).*"))
           .map(MixedTypeGenerator::avoidKnownDifferences)
           .toList();
 

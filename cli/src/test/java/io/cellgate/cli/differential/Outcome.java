@@ -168,11 +168,12 @@ record Outcome(int errorCode, String message, List<String> columnTypes, List<Str
         .toString();
   }
 
-  /** Maps strings that any collation finds equal to one form. */
+  /** Maps strings that any collation finds equal to one form. Unicode collations ignore NUL. */
   private static String foldString(String text) {
     return Normalizer.normalize(text, Normalizer.Form.NFD)
         .toLowerCase(Locale.ROOT)
-        .replaceAll("\\p{M}| +$", "")
+        .replaceAll("[\\p{M}\\x00]", "")
+        .replaceAll(" +$", "")
         .replaceAll("[sß]+", "s");
   }
 }

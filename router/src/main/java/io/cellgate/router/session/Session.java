@@ -10,6 +10,7 @@ import io.cellgate.mysql.ResultColumns;
 import io.cellgate.mysql.StateChange;
 import io.cellgate.mysql.StatusFlags;
 import io.cellgate.sql.SqlError;
+import io.cellgate.sql.ast.AccessLevel;
 import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.ast.Literal;
 import io.cellgate.sql.ast.SessionStatement;
@@ -64,12 +65,18 @@ final class Session implements CommandHandler {
         };
     if (user.equals(SessionState.ROOT_USER)) {
       respond.accept(isMatch.test(server.options.rootPassword()));
-    } else if (isAccepted.test(state.getCatalog())) {
+    } else if (hasRights(user) && isAccepted.test(state.getCatalog())) {
       respond.accept(true);
     } else {
       state.loop.accounts.refreshAccounts(
           responder.continueWith(catalog -> respond.accept(isAccepted.test(catalog))));
     }
+  }
+
+  /** An account without rights may have been cached between its CREATE USER and its GRANT. */
+  private boolean hasRights(String user) {
+    Account account = state.getCatalog().findAccount(user);
+    return account != null && account.level() != AccessLevel.NONE;
   }
 
   @Override

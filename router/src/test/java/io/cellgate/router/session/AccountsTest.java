@@ -41,6 +41,16 @@ class AccountsTest extends SessionFixture {
   }
 
   @Test
+  void firstGrantAppliesToLoginOnAnotherRouterAtOnce() throws SQLException {
+    int port = server.startRouter(SessionLimits.DEFAULT, null);
+    execute(connection, "CREATE USER ann IDENTIFIED BY 'secret'");
+    server.connect("mysql", port, "", "ann", "secret").close();
+    execute(connection, "GRANT SELECT ON *.* TO ann");
+    assertThat(queryRow(server.connect("mysql", port, "app", "ann", "secret"), TOTAL))
+        .isEqualTo("60");
+  }
+
+  @Test
   void concurrentFailedLoginsShareCatalogReads() {
     int loginCount = 40;
     try (ExecutorService executor = Executors.newFixedThreadPool(loginCount)) {
