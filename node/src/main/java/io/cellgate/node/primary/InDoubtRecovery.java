@@ -14,12 +14,22 @@ import io.cellgate.transport.protocol.Reply.Outcome;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.TransactionId;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Decides the transactions whose RESOLVE is overdue by asking their other participants. */
 final class InDoubtRecovery {
   private static final long MIN_RETRY_NANOS = MILLISECONDS.toNanos(100);
   private static final long MAX_RETRY_NANOS = SECONDS.toNanos(1);
+
+  /**
+   * Only a transaction's first participants ask all the others; the rest ask those for the
+   * decision. Otherwise 256 participants would open 327,000 connections. See journal/scale.md.
+   */
+  private static final int DECIDER_COUNT = 2;
+
+  /** Added to the timeout and the retry interval, since a wide commit is slower even if healthy. */
+  private static final long DELAY_PER_EXTRA_PARTICIPANT_NANOS = MILLISECONDS.toNanos(4);
 
   private static final class Inquiry {
     final CommitTally tally;
@@ -70,18 +80,24 @@ final class InDoubtRecovery {
   private void inquire(ShardState.Prepared prepared, long ageNanos) {
     TransactionId id = prepared.command().id();
     long now = context.loop().nanoTime();
+    List<Integer> participants = prepared.command().participants();
+    List<Integer> deciders = participants.subList(0, Math.min(DECIDER_COUNT, participants.size()));
+    long delayNanos = (participants.size() - deciders.size()) * DELAY_PER_EXTRA_PARTICIPANT_NANOS;
     Inquiry inquiry =
         inquiries.computeIfAbsent(
-            id, _ -> new Inquiry(new CommitTally(prepared.command().participants()), now));
+            id, _ -> new Inquiry(new CommitTally(participants), now + delayNanos));
     if (now - inquiry.nextAttemptNanoTime < 0) {
       return;
     }
-    inquiry.nextAttemptNanoTime = now + Math.clamp(ageNanos / 20, MIN_RETRY_NANOS, MAX_RETRY_NANOS);
+    inquiry.nextAttemptNanoTime =
+        now + delayNanos + Math.clamp(ageNanos / 20, MIN_RETRY_NANOS, MAX_RETRY_NANOS);
     record(
         id,
         context.spec().shard(),
         new Outcome(Outcome.State.PREPARED, prepared.intent().getPosition()));
-    for (int shard : inquiry.tally.getUndecidedShards()) {
+    List<Integer> askedShards =
+        deciders.contains(context.spec().shard()) ? inquiry.tally.getUndecidedShards() : deciders;
+    for (int shard : askedShards) {
       // All copies at once: only the primary answers, and a silent former primary delays nothing.
       for (NodeSpec copy : topology.getCopies(shard)) {
         getLink(copy.id())
