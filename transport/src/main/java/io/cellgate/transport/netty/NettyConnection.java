@@ -262,7 +262,12 @@ abstract sealed class NettyConnection extends ChannelInboundHandlerAdapter
     } else if (error instanceof IOException && !(error instanceof SSLException)) {
       var _ = context.close();
     } else {
-      abort("TLS failed: " + error.getMessage());
+      // BoringSSL's own message does not say which check of a certificate failed.
+      Throwable cause = error;
+      while (cause.getCause() != null) {
+        cause = cause.getCause();
+      }
+      abort("TLS failed: " + cause.getMessage());
     }
   }
 
