@@ -14,7 +14,10 @@ import org.jspecify.annotations.Nullable;
  * the time in which each batch admits work. See journal/overload.md.
  */
 final class AdmissionControl {
-  private static final long BATCH_BUDGET_NANOS = MILLISECONDS.toNanos(10);
+  /**
+   * Long batches cost less per request, so a shorter budget refuses load that the loop could serve.
+   */
+  private static final long BATCH_BUDGET_NANOS = MILLISECONDS.toNanos(100);
 
   /**
    * When refusals alone fill a batch, this part of it still admits work, so writes never starve.
@@ -22,10 +25,10 @@ final class AdmissionControl {
   private static final int MIN_ADMITTED_SHARE_DIVISOR = 4;
 
   /** A loop whose batches all exceed the budget for this long is not just absorbing a burst. */
-  private static final long BURST_NANOS = SECONDS.toNanos(1);
+  private static final long BURST_NANOS = SECONDS.toNanos(2);
 
   /** Overload ends once no batch has exceeded the budget for this long. */
-  private static final long RECOVERY_NANOS = MILLISECONDS.toNanos(200);
+  private static final long RECOVERY_NANOS = MILLISECONDS.toNanos(500);
 
   /** So few requests are not a queue, however long they take: a bulk INSERT exceeds the budget. */
   private static final int MIN_ADMITTED_COUNT = 8;
