@@ -35,10 +35,10 @@ class AdmissionControlTest {
 
   @Test
   void admitsAFewRequestsThatEachExceedTheBudget() {
-    for (int batch = 0; batch < 4; batch++) {
-      assertThat(runBatch(8, 30)).isEqualTo(8);
+    for (int batch = 0; batch < 20; batch++) {
+      assertThat(runBatch(8, 300)).isEqualTo(8);
     }
-    assertThat(runBatch(20, 30)).isEqualTo(8);
+    assertThat(runBatch(20, 300)).isEqualTo(8);
   }
 
   @Test
