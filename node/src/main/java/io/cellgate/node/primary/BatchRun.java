@@ -28,11 +28,6 @@ final class BatchRun {
   private static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(150);
   private static final int MAX_PROBE_HOPS = 32;
 
-  /**
-   * Smaller results never wait for the connection, where probes for their own locks could fill it.
-   */
-  private static final int MAX_SMALL_RESULT_BYTES = 16 << 10;
-
   private final NodeContext context;
   private final PrimaryTerm term;
   private final OpenTransaction transaction;
@@ -40,7 +35,6 @@ final class BatchRun {
   private final Request.Execute request;
   private final long deadlineNanoTime;
   private long snapshot;
-  private boolean hasLargeResult;
   private byte @Nullable [] awaitedKey;
   private Cancellable wakeup = Cancellable.NONE;
   private Cancellable timer = Cancellable.NONE;
@@ -80,7 +74,9 @@ final class BatchRun {
 
   private void runBatch() {
     stopWaiting();
-    if (deferLargeResult()) {
+    if (!call.connection().isWritable() && term.hasRecentLargeResult()) {
+      scheduleRetry(
+          ClusterError.OVERLOADED, "has more replies for this router than the network carries");
       return;
     }
     try {
@@ -143,22 +139,9 @@ final class BatchRun {
     if (view.getRequiredSnapshot() > snapshot) {
       return advanceSnapshot(view.getRequiredSnapshot());
     }
-    hasLargeResult =
-        result instanceof Reply.Rows rows && rows.page().output().length > MAX_SMALL_RESULT_BYTES;
-    if (!deferLargeResult()) {
-      completeBatch(view, result);
-    }
+    term.recordResult(result);
+    completeBatch(view, result);
     return false;
-  }
-
-  /** Retries later, and returns true, if the result is large and the connection is full. */
-  private boolean deferLargeResult() {
-    boolean deferred = hasLargeResult && !call.connection().isWritable();
-    if (deferred) {
-      scheduleRetry(
-          ClusterError.OVERLOADED, "has more replies for this router than the network carries");
-    }
-    return deferred;
   }
 
   private void completeBatch(TransactionView view, Reply result) {

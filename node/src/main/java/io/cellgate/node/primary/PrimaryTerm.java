@@ -1,5 +1,7 @@
 package io.cellgate.node.primary;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.topology.Topology;
 import io.cellgate.node.service.Call;
@@ -9,7 +11,7 @@ import io.cellgate.transport.Network;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.TransactionId;
-import java.util.Collections;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,6 +28,8 @@ public final class PrimaryTerm {
   private record TransactionKey(Connection connection, TransactionId owner) {}
 
   private static final int MAX_OPEN_TRANSACTIONS = 32_768;
+  private static final int MAX_SMALL_RESULT_BYTES = 16 << 10;
+  private static final long LARGE_RESULT_WINDOW_NANOS = SECONDS.toNanos(5);
 
   private final NodeContext context;
   private final LockTable locks = new LockTable();
@@ -33,9 +37,11 @@ public final class PrimaryTerm {
   private final InDoubtRecovery recovery;
   private final TransferGate transferGate;
   private final Map<TransactionKey, OpenTransaction> transactions = new LinkedHashMap<>();
+  private long largeResultExpiryNanoTime;
 
   public PrimaryTerm(NodeContext context, Topology topology, Network network) {
     this.context = context;
+    this.largeResultExpiryNanoTime = context.loop().nanoTime();
     this.commits = new CommitLog(context, locks);
     this.recovery = new InDoubtRecovery(context, topology, network, commits);
     this.transferGate = new TransferGate(context);
@@ -155,12 +161,24 @@ public final class PrimaryTerm {
   public void runMaintenance(long resolvedEverywhere) {
     recovery.inquireOverdue();
     commits.raiseHorizon(resolvedEverywhere);
-    long openBytes =
-        transactions.values().stream().mapToLong(OpenTransaction::getMemoryBytes).sum();
-    if (openBytes > 2 * context.limits().maxTransactionBytes()) {
+    abortLargestTransactions();
+  }
+
+  /** Rolls back open transactions, largest first, until the rest fit in memory. */
+  private void abortLargestTransactions() {
+    long excessBytes =
+        transactions.values().stream().mapToLong(OpenTransaction::getMemoryBytes).sum()
+            - 2 * context.limits().maxTransactionBytes();
+    if (excessBytes <= 0) {
+      return;
+    }
+    List<OpenTransaction> bySize = new ArrayList<>(transactions.values());
+    bySize.sort(Comparator.comparingLong(OpenTransaction::getMemoryBytes));
+    while (excessBytes > 0 && !bySize.isEmpty()) {
+      OpenTransaction largest = bySize.removeLast();
+      excessBytes -= largest.getMemoryBytes();
       abort(
-          Collections.max(
-              transactions.values(), Comparator.comparingLong(OpenTransaction::getMemoryBytes)),
+          largest,
           new Reply.Failed(
               ClusterError.OVERLOADED,
               "Rolled back: open transactions exceed the memory of shard "
@@ -185,6 +203,20 @@ public final class PrimaryTerm {
 
   public int getLockCount() {
     return locks.getCount();
+  }
+
+  void recordResult(Reply result) {
+    if (result instanceof Reply.Rows rows && rows.page().output().length > MAX_SMALL_RESULT_BYTES) {
+      largeResultExpiryNanoTime = context.loop().nanoTime() + LARGE_RESULT_WINDOW_NANOS;
+    }
+  }
+
+  /**
+   * Returns whether batches should wait for a full connection. They do not always, since the probes
+   * for a batch's own locks can keep it full.
+   */
+  boolean hasRecentLargeResult() {
+    return context.loop().nanoTime() - largeResultExpiryNanoTime < 0;
   }
 
   LockTable getLocks() {

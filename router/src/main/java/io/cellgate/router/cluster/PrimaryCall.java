@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
+import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.transport.protocol.NodeLink;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Reply.Outcome;
@@ -27,11 +28,16 @@ final class PrimaryCall {
 
   static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(20);
 
+  /** Larger requests wait for a full connection, whose overflow would end all its transactions. */
+  private static final int MAX_SMALL_ARGUMENT_BYTES = 64 << 10;
+
+  private static final long WRITABLE_POLL_NANOS = MILLISECONDS.toNanos(2);
+
   private final ClusterClient client;
   private final PrimaryTransaction transaction;
   private final Participant participant;
   private final boolean commits;
-  private final Function<@Nullable TransactionId, Request> createRequest;
+  private final Function<@Nullable TransactionId, Request.Execute> createRequest;
   private final Consumer<Reply> callback;
   private @Nullable Long firstFailureNanoTime;
 
@@ -40,7 +46,7 @@ final class PrimaryCall {
       PrimaryTransaction transaction,
       Participant participant,
       boolean commits,
-      Function<@Nullable TransactionId, Request> createRequest,
+      Function<@Nullable TransactionId, Request.Execute> createRequest,
       Consumer<Reply> callback) {
     this.client = client;
     this.transaction = transaction;
@@ -63,8 +69,13 @@ final class PrimaryCall {
     }
     participant.link = link;
     TransactionId commitId = commits ? client.createId() : null;
+    Request.Execute request = createRequest.apply(commitId);
+    if (isLarge(request) && !link.isWritable()) {
+      waitForConnection();
+      return;
+    }
     link.call(
-        createRequest.apply(commitId),
+        request,
         reply -> {
           if (!(reply instanceof Reply.Unavailable(boolean mayHaveEffect))) {
             callback.accept(reply);
@@ -81,6 +92,18 @@ final class PrimaryCall {
         });
   }
 
+  private static boolean isLarge(Request.Execute request) {
+    ShardRequest work = request.work();
+    return work != null && work.arguments().length > MAX_SMALL_ARGUMENT_BYTES;
+  }
+
+  private void waitForConnection() {
+    retryUntilTimeout(
+        WRITABLE_POLL_NANOS,
+        ClusterError.OVERLOADED,
+        "has more requests from this router than the network carries");
+  }
+
   private void onNotCommitted(DatabaseException error) {
     if (error.hasCode(ClusterError.CONFLICT)) {
       retryOrFail();
@@ -90,10 +113,6 @@ final class PrimaryCall {
   }
 
   private void retryOrFail() {
-    long now = client.getLoop().nanoTime();
-    if (firstFailureNanoTime == null) {
-      firstFailureNanoTime = now;
-    }
     if (participant.opened) {
       callback.accept(
           new Reply.Failed(
@@ -101,15 +120,23 @@ final class PrimaryCall {
               "Rolled back: the primary of shard "
                   + participant.shard
                   + " failed or moved; try restarting transaction"));
-    } else if (now - firstFailureNanoTime > TIMEOUT_NANOS) {
+    } else {
+      retryUntilTimeout(RETRY_DELAY_NANOS, ClusterError.NO_PRIMARY, "has no reachable primary");
+    }
+  }
+
+  private void retryUntilTimeout(long delayNanos, ClusterError timeoutError, String cause) {
+    long now = client.getLoop().nanoTime();
+    if (firstFailureNanoTime == null) {
+      firstFailureNanoTime = now;
+    }
+    if (now - firstFailureNanoTime > TIMEOUT_NANOS) {
       callback.accept(
           new Reply.Failed(
-              ClusterError.NO_PRIMARY,
-              "Refused: shard "
-                  + participant.shard
-                  + " has no reachable primary; nothing was written"));
+              timeoutError,
+              "Refused: shard " + participant.shard + " " + cause + "; nothing was written"));
     } else {
-      client.getLoop().schedule(RETRY_DELAY_NANOS, this::send);
+      client.getLoop().schedule(delayNanos, this::send);
     }
   }
 }

@@ -82,6 +82,10 @@ public final class NodeLink implements Connection.Handler {
     return connection == null && loop.nanoTime() - reconnectNanoTime < 0;
   }
 
+  public boolean isWritable() {
+    return connection == null || connection.isWritable();
+  }
+
   public int getPendingCount() {
     return callbacks.size();
   }
