@@ -1,12 +1,9 @@
 package io.cellgate.storage;
 
-import static java.util.Objects.requireNonNull;
-
 import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.KeyRange;
-import java.util.Iterator;
+import io.cellgate.core.shard.MapCursor;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -121,34 +118,8 @@ public final class MemoryEngine implements Engine {
 
     @Override
     public Cursor scan(KeyRange range, boolean descending) {
-      NavigableMap<byte[], byte[]> selected = range.selectFrom(entries);
-      Iterator<Map.Entry<byte[], byte[]>> iterator =
-          (descending ? selected.descendingMap() : selected).entrySet().iterator();
       readerCount.incrementAndGet();
-      return new Cursor() {
-        private Map.@Nullable Entry<byte[], byte[]> current;
-
-        @Override
-        public boolean advance() {
-          current = iterator.hasNext() ? iterator.next() : null;
-          return current != null;
-        }
-
-        @Override
-        public byte[] getKey() {
-          return requireNonNull(current).getKey();
-        }
-
-        @Override
-        public byte[] getValue() {
-          return requireNonNull(current).getValue();
-        }
-
-        @Override
-        public void close() {
-          readerCount.decrementAndGet();
-        }
-      };
+      return new MapCursor(entries, range, descending, readerCount::decrementAndGet);
     }
 
     @Override

@@ -1,19 +1,16 @@
 package io.cellgate.sql.execution;
 
-import static java.util.Objects.requireNonNull;
-
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.KeyRange;
+import io.cellgate.core.shard.MapCursor;
 import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardProgram;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.ShardView;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import org.jspecify.annotations.Nullable;
 
@@ -55,30 +52,7 @@ final class InlineShard implements ShardView {
 
   @Override
   public Cursor scan(KeyRange range, boolean descending) {
-    Iterator<Map.Entry<byte[], byte[]>> iterator =
-        range.selectFrom(entries, descending).entrySet().iterator();
-    return new Cursor() {
-      private Map.@Nullable Entry<byte[], byte[]> entry;
-
-      @Override
-      public boolean advance() {
-        entry = iterator.hasNext() ? iterator.next() : null;
-        return entry != null;
-      }
-
-      @Override
-      public byte[] getKey() {
-        return requireNonNull(entry).getKey();
-      }
-
-      @Override
-      public byte[] getValue() {
-        return requireNonNull(entry).getValue();
-      }
-
-      @Override
-      public void close() {}
-    };
+    return new MapCursor(entries, range, descending, () -> {});
   }
 
   /** Constant rows have no other version. */
