@@ -93,9 +93,9 @@ class DeploymentIT {
     }
     waitUntilServing();
 
-    Notes.Connector connector = () -> connect(HOSTS.getFirst(), "app?sslMode=verify-full");
+    Notes.Connector connector = () -> openConnection(HOSTS.getFirst(), "app?sslMode=verify-full");
     Notes.createTable(connector);
-    assertThatThrownBy(() -> connect(HOSTS.getFirst(), "app?sslMode=disable"))
+    assertThatThrownBy(() -> openConnection(HOSTS.getFirst(), "app?sslMode=disable"))
         .isInstanceOf(SQLException.class);
     assertThat(runAsOperator("fault", "partition", "--site", "west").requireFailure())
         .contains("allow_faults is false");
@@ -139,7 +139,7 @@ class DeploymentIT {
     }
   }
 
-  private Connection connect(String host, String databaseAndOptions) throws SQLException {
+  private Connection openConnection(String host, String databaseAndOptions) throws SQLException {
     ClusterConfig config = TopologyFile.read(topologyFile);
     String url =
         "jdbc:mariadb://%s:%d/%s&serverSslCert=%s"

@@ -31,7 +31,7 @@ public final class ByteWriter {
 
   /** Writes the low eight bits of {@code value}. */
   public ByteWriter writeByte(int value) {
-    reserve(1);
+    ensureCapacity(1);
     buffer[size++] = (byte) value;
     return this;
   }
@@ -45,14 +45,14 @@ public final class ByteWriter {
   }
 
   public ByteWriter writeInt(int value) {
-    reserve(Integer.BYTES);
+    ensureCapacity(Integer.BYTES);
     INT.set(buffer, size, value);
     size += Integer.BYTES;
     return this;
   }
 
   public ByteWriter writeLong(long value) {
-    reserve(Long.BYTES);
+    ensureCapacity(Long.BYTES);
     LONG.set(buffer, size, value);
     size += Long.BYTES;
     return this;
@@ -65,7 +65,7 @@ public final class ByteWriter {
 
   /** Writes unsigned LEB128. A negative value takes ten bytes. */
   public ByteWriter writeVarLong(long value) {
-    reserve(10);
+    ensureCapacity(10);
     long remaining = value;
     while ((remaining & ~0x7FL) != 0) {
       buffer[size++] = (byte) (remaining | 0x80);
@@ -81,7 +81,7 @@ public final class ByteWriter {
   }
 
   public ByteWriter writeRaw(byte[] bytes, int offset, int length) {
-    reserve(length);
+    ensureCapacity(length);
     System.arraycopy(bytes, offset, buffer, size, length);
     size += length;
     return this;
@@ -126,7 +126,7 @@ public final class ByteWriter {
     return Arrays.copyOf(buffer, size);
   }
 
-  private void reserve(int length) {
+  private void ensureCapacity(int length) {
     if (length > buffer.length - size) {
       // The margin keeps the few bytes after one large value from doubling its buffer.
       int capacity = Math.addExact(Math.addExact(size, length), length / 64);

@@ -63,7 +63,7 @@ final class InDoubtRecovery {
         break;
       }
       if (commits.isUnresolved(prepared.command().id())) {
-        inquire(prepared, ageNanos);
+        sendInquiries(prepared, ageNanos);
       }
     }
     if (inquiries.isEmpty()) {
@@ -77,7 +77,7 @@ final class InDoubtRecovery {
     links.clear();
   }
 
-  private void inquire(ShardState.Prepared prepared, long ageNanos) {
+  private void sendInquiries(ShardState.Prepared prepared, long ageNanos) {
     TransactionId id = prepared.command().id();
     long now = context.loop().nanoTime();
     List<Integer> participants = prepared.command().participants();
@@ -91,7 +91,7 @@ final class InDoubtRecovery {
     }
     inquiry.nextAttemptNanoTime =
         now + delayNanos + Math.clamp(ageNanos / 20, MIN_RETRY_NANOS, MAX_RETRY_NANOS);
-    record(
+    recordOutcome(
         id,
         context.spec().shard(),
         new Outcome(Outcome.State.PREPARED, prepared.intent().getPosition()));
@@ -105,14 +105,14 @@ final class InDoubtRecovery {
                 new Request.Inquire(id, true),
                 reply -> {
                   if (reply instanceof Outcome outcome) {
-                    record(id, shard, outcome);
+                    recordOutcome(id, shard, outcome);
                   }
                 });
       }
     }
   }
 
-  private void record(TransactionId id, int shard, Outcome outcome) {
+  private void recordOutcome(TransactionId id, int shard, Outcome outcome) {
     Inquiry inquiry = inquiries.get(id);
     if (inquiry == null) {
       return;

@@ -136,7 +136,7 @@ public final class FrozenCuts {
   @Nullable HeldCut findOrFail(long frozenId, Call call) {
     HeldCut cut = cuts.get(frozenId);
     if (cut == null) {
-      fail(call, releaseReasons.getOrDefault(frozenId, "it expired, was released or was lost"));
+      failCall(call, releaseReasons.getOrDefault(frozenId, "it expired, was released or was lost"));
     }
     return cut;
   }
@@ -161,7 +161,7 @@ public final class FrozenCuts {
       if (releaseReasons.size() > MAX_REMEMBERED_RELEASES) {
         releaseReasons.pollFirstEntry();
       }
-      cut.waitingCalls.forEach(call -> fail(call, reason));
+      cut.waitingCalls.forEach(call -> failCall(call, reason));
       cut.waitingCalls.clear();
       closeIfUnused(cut);
     }
@@ -177,7 +177,7 @@ public final class FrozenCuts {
     }
   }
 
-  private void fail(Call call, String reason) {
+  private void failCall(Call call, String reason) {
     call.fail(
         ClusterError.FROZEN_CUT_UNAVAILABLE,
         "Copy " + context.spec().id() + " does not hold the frozen cut: " + reason);

@@ -59,7 +59,7 @@ final class ReadQueue {
       busySinceNanoTime = now;
     }
     (laterPage ? laterPages : firstPages).addLast(new Task(call, laterPage, work, now));
-    schedule();
+    scheduleSlice();
   }
 
   /** Returns whether first pages have been waiting without a pause for several slices. */
@@ -72,7 +72,7 @@ final class ReadQueue {
     call.fail(ClusterError.OVERLOADED, "Refused: copy " + context.spec().id() + " is overloaded");
   }
 
-  private void schedule() {
+  private void scheduleSlice() {
     if (!scheduled) {
       scheduled = true;
       context.loop().execute(this::runSlice);

@@ -31,7 +31,7 @@ class ShardStateTest {
 
   @Test
   void prepareBlocksOnlyItsKeysAtOrAboveItsPosition() {
-    apply(10, PREPARE);
+    applyCommand(10, PREPARE);
     assertThat(state.getResolvedPosition()).isEqualTo(9);
     assertThat(state.getInDoubt().findBlocking(KEY, 10)).isNotNull();
     assertThat(state.getInDoubt().findBlocking(KEY, 9)).isNull();
@@ -40,21 +40,21 @@ class ShardStateTest {
 
   @Test
   void resolvedPrepareBlocksNothingWhetherOrNotAReadSearchedIt() {
-    apply(10, PREPARE);
-    apply(30, new Command.Resolve(ID, 20));
+    applyCommand(10, PREPARE);
+    applyCommand(30, new Command.Resolve(ID, 20));
     assertThat(state.getInDoubt().findBlocking(KEY, 30)).isNull();
 
     TransactionId nextId = new TransactionId(35, 1);
-    apply(40, new Command.Prepare(nextId, PREPARE.writeSet(), List.of(), List.of(0, 1)));
+    applyCommand(40, new Command.Prepare(nextId, PREPARE.writeSet(), List.of(), List.of(0, 1)));
     assertThat(state.getInDoubt().findBlocking(KEY, 40)).isNotNull();
-    apply(60, new Command.Resolve(nextId, 50));
+    applyCommand(60, new Command.Resolve(nextId, 50));
     assertThat(state.getInDoubt().findBlocking(KEY, 60)).isNull();
   }
 
   @Test
   void resolveMakesWritesVisibleAtTheCommitPosition() {
-    apply(10, PREPARE);
-    apply(30, new Command.Resolve(ID, 20));
+    applyCommand(10, PREPARE);
+    applyCommand(30, new Command.Resolve(ID, 20));
     assertThat(state.getVersions().get(KEY, 19)).isNull();
     assertThat(state.getVersions().get(KEY, 20)).isEqualTo(VALUE);
     assertThat(state.getResolvedPosition()).isEqualTo(30);
@@ -64,11 +64,11 @@ class ShardStateTest {
   void resolveRaisesOnlyTheFloorsThatCoverThePrepare() {
     state.getProofs().add(SECONDS.toNanos(1), 1);
     state.getProofs().add(SECONDS.toNanos(2), 3);
-    apply(8, new Command.Horizon(0));
-    apply(10, PREPARE);
-    apply(12, new Command.Horizon(0));
+    applyCommand(8, new Command.Horizon(0));
+    applyCommand(10, PREPARE);
+    applyCommand(12, new Command.Horizon(0));
     assertThat(state.getProofs().findFloor(SECONDS.toNanos(2))).isEqualTo(10);
-    apply(30, new Command.Resolve(ID, 20));
+    applyCommand(30, new Command.Resolve(ID, 20));
     assertThat(state.getProofs().findFloor(SECONDS.toNanos(1))).isZero();
     assertThat(state.getProofs().findFloor(SECONDS.toNanos(2))).isEqualTo(20);
     assertThat(state.getProofs().findFloor(SECONDS.toNanos(3))).isEqualTo(FreshnessProofs.NO_PROOF);
@@ -76,15 +76,15 @@ class ShardStateTest {
 
   @Test
   void restartKeepsPreparesAndOutcomesUntilTheHorizonPassesTheCommit() {
-    apply(10, PREPARE);
-    restart();
+    applyCommand(10, PREPARE);
+    reloadState();
     assertThat(state.findOutcome(ID).state()).isEqualTo(Outcome.State.PREPARED);
-    apply(30, new Command.Resolve(ID, 20));
-    apply(31, new Command.Horizon(20));
-    restart();
+    applyCommand(30, new Command.Resolve(ID, 20));
+    applyCommand(31, new Command.Horizon(20));
+    reloadState();
     assertThat(state.findOutcome(ID).position()).isEqualTo(20);
-    apply(32, new Command.Horizon(21));
-    restart();
+    applyCommand(32, new Command.Horizon(21));
+    reloadState();
     assertThat(state.findOutcome(ID)).isNull();
     assertThat(state.getOutcomes().mayBeForgotten(ID, true)).isTrue();
     assertThat(state.getVersions().get(KEY, 32)).isEqualTo(VALUE);
@@ -96,7 +96,7 @@ class ShardStateTest {
         IntStream.rangeClosed(0, 2 * ShardState.MAX_VERSIONS_PER_STEP)
             .mapToObj(key -> new Write(new ByteWriter().writeInt(key).toByteArray(), VALUE))
             .toList();
-    apply(
+    applyCommand(
         10,
         new Command.Prepare(ID, new Command.WriteSet(writes, List.of()), List.of(), List.of(0, 1)));
     LogEntry resolve = new LogEntry(1, 2, 30, new Command.Resolve(ID, 20).encode());
@@ -107,16 +107,16 @@ class ShardStateTest {
       assertThat(state.getVersions().get(writes.getFirst().key(), 9)).isNull();
     }
     assertThat(state.apply(resolve)).isTrue();
-    restart();
+    reloadState();
     assertThat(writes)
         .allMatch(write -> Arrays.equals(state.getVersions().get(write.key(), 30), VALUE));
   }
 
-  private void apply(long position, Command command) {
+  private void applyCommand(long position, Command command) {
     state.apply(new LogEntry(1, state.getApplied().index() + 1, position, command.encode()));
   }
 
-  private void restart() {
+  private void reloadState() {
     state.evictThrough(Long.MAX_VALUE);
     state = new ShardState(engine, 0);
   }

@@ -76,7 +76,7 @@ final class CopyCall {
     client.getSlowCalls().watch(this);
     int copyIndex = chooseUntriedCopy();
     if (copyIndex >= 0) {
-      send(copyIndex);
+      sendRequest(copyIndex);
     }
   }
 
@@ -106,7 +106,7 @@ final class CopyCall {
       if (copyIndex >= 0
           && shouldHedge(links.getRank(copyIndex, target.position()), elapsedNanos)) {
         client.getMetrics().hedges().increment();
-        send(copyIndex);
+        sendRequest(copyIndex);
       }
     }
     if (isPending()) {
@@ -134,7 +134,7 @@ final class CopyCall {
     return answersAtOnce && outstandingCount == 1 && client.getRetryBudget().tryWithdraw();
   }
 
-  private void send(int copyIndex) {
+  private void sendRequest(int copyIndex) {
     triedMask |= 1 << copyIndex;
     outstandingCount++;
     latestCopyIndex = copyIndex;
@@ -167,7 +167,7 @@ final class CopyCall {
     } else if (isCutFixed && reply instanceof Reply.TooOld) {
       refusal = reply;
     } else {
-      finish(reply, copyIndex);
+      finishCall(reply, copyIndex);
       return;
     }
     if (outstandingCount == 0) {
@@ -183,20 +183,20 @@ final class CopyCall {
             && error.hasCode(ClusterError.OVERLOADED);
     if (getElapsedNanos() >= TIMEOUT_NANOS
         || (copyIndex < 0 && (refusal != null || client.isUnreadable(shard)))) {
-      refuse();
+      refuseCall();
     } else if (copyIndex >= 0) {
       if (!overloaded
           || (links.getRank(copyIndex, target.position()) == Rank.LOCAL_REPLICA
               && client.getRetryBudget().tryWithdraw())) {
-        send(copyIndex);
+        sendRequest(copyIndex);
       } else {
-        refuse();
+        refuseCall();
       }
     }
   }
 
-  private void refuse() {
-    finish(
+  private void refuseCall() {
+    finishCall(
         refusal != null
             ? refusal
             : new Reply.Failed(
@@ -205,7 +205,7 @@ final class CopyCall {
         -1);
   }
 
-  private void finish(Reply reply, int copyIndex) {
+  private void finishCall(Reply reply, int copyIndex) {
     Listener finished = requireNonNull(listener);
     listener = null;
 

@@ -28,16 +28,16 @@ final class Arithmetic {
   private Arithmetic() {}
 
   static Object add(Call call, Object[] values) {
-    return compute(call, values, Math::addExact, BigDecimal::add, Double::sum);
+    return computeResult(call, values, Math::addExact, BigDecimal::add, Double::sum);
   }
 
   static Object subtract(Call call, Object[] values) {
-    return compute(
+    return computeResult(
         call, values, Math::subtractExact, BigDecimal::subtract, (left, right) -> left - right);
   }
 
   static Object multiply(Call call, Object[] values) {
-    return compute(
+    return computeResult(
         call, values, Math::multiplyExact, BigDecimal::multiply, (left, right) -> left * right);
   }
 
@@ -72,7 +72,7 @@ final class Arithmetic {
 
   static @Nullable Object getRemainder(Call call, Object[] values) {
     return Values.isTrue(values[1])
-        ? compute(
+        ? computeResult(
             call,
             values,
             (left, right) -> left % right,
@@ -100,7 +100,7 @@ final class Arithmetic {
   }
 
   static Object getAbsoluteValue(Call call, Object[] values) {
-    return compute(
+    return computeResult(
         call,
         new Object[] {0L, values[0]},
         (_, value) -> Math.absExact(value),
@@ -156,7 +156,7 @@ final class Arithmetic {
                 Conversions.toBits(values[0], true), Conversions.toBits(values[1], true))));
   }
 
-  private static Object compute(
+  private static Object computeResult(
       Call call,
       Object[] values,
       LongBinaryOperator onLongs,

@@ -44,7 +44,7 @@ final class ComparisonBinder {
     if (operator == Operator.EQUAL
         || operator == Operator.NULL_SAFE_EQUAL
         || operator == Operator.NOT_EQUAL) {
-      return combine(
+      return combineConditions(
           operator == Operator.NOT_EQUAL ? Operator.OR : Operator.AND,
           IntStream.rangeClosed(0, lastIndex)
               .mapToObj(index -> bindComparison(operator, left.get(index), right.get(index)))
@@ -58,10 +58,10 @@ final class ComparisonBinder {
       List<Call> conditions = new ArrayList<>(equalities);
       conditions.forEach(this::countRepetition);
       conditions.add(bindComparison(order, left.get(index), right.get(index)));
-      alternatives.add(combine(Operator.AND, conditions));
+      alternatives.add(combineConditions(Operator.AND, conditions));
       equalities.add(bindComparison(Operator.EQUAL, left.get(index), right.get(index)));
     }
-    return combine(Operator.OR, alternatives);
+    return combineConditions(Operator.OR, alternatives);
   }
 
   /**
@@ -85,7 +85,7 @@ final class ComparisonBinder {
         || !equalities.stream()
             .allMatch(equality -> equality.operands().getFirst().equals(converted))) {
       candidates.forEach(_ -> operand.forEach(this::countRepetition));
-      return combine(Operator.OR, equalities);
+      return combineConditions(Operator.OR, equalities);
     }
     Stream<BoundExpression> values =
         equalities.stream().map(equality -> equality.operands().getLast());
@@ -169,7 +169,7 @@ final class ComparisonBinder {
     return expression;
   }
 
-  private static Call combine(Operator connective, List<Call> conditions) {
+  private static Call combineConditions(Operator connective, List<Call> conditions) {
     return conditions.size() == 1
         ? conditions.getFirst()
         : new Call(connective, SqlType.BOOLEAN, List.copyOf(conditions));

@@ -32,7 +32,7 @@ final class StringFunctions {
   }
 
   static Object concatenate(Call call, Object[] values) {
-    return join("", Arrays.stream(values).map(String.class::cast).toList());
+    return joinParts("", Arrays.stream(values).map(String.class::cast).toList());
   }
 
   static @Nullable Object evaluateConcatWithSeparator(
@@ -48,7 +48,7 @@ final class StringFunctions {
         parts.add((String) decodeBytes(value));
       }
     }
-    return encodeResult(call, join((String) decodeBytes(separator), parts));
+    return encodeResult(call, joinParts((String) decodeBytes(separator), parts));
   }
 
   static int countCharacters(String text) {
@@ -164,7 +164,7 @@ final class StringFunctions {
     }
   }
 
-  private static String join(String separator, List<String> parts) {
+  private static String joinParts(String separator, List<String> parts) {
     checkLength(parts.stream().mapToLong(part -> (long) part.length() + separator.length()).sum());
     return String.join(separator, parts);
   }
