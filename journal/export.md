@@ -51,3 +51,33 @@ the total did not move, probably because hashing and writing the larger files co
 and the JVM, with three JNI calls per row, 19%. Untried: writing Parquet pages without the column writers, reading values into a reused
 buffer, and blocks above 4 KiB. No one of them can double the rate.
 
+The first runs also showed SHA-256 at 9% of a worker, as Java code on a processor with SHA instructions. The startup cache was keeping hot
+methods at the C1 tier in every process, which has since been fixed.
+
+## The long hold, and holding back version cleanup
+
+The setup and results are in docs/export.md: 2 shards of 3.1 GB, 390 writes/s each, 31 minutes. That run used a build from before the startup
+cache fix, so its absolute latencies are high. It has no period without a cut before the hold, only 2 minutes after it.
+
+Recent versions took 1.0 MiB for a window of 7 to 8 s, which is about 0.13 MiB/s. The right-hand columns extrapolate that; they were not run.
+
+| Per copy | Checkpoint, 31 minutes | Held-back cleanup, 31 minutes | Held-back cleanup, 2 hours |
+|---|---|---|---|
+| Versions in memory | 1 MiB | 240 MiB | 940 MiB |
+| Versions of the hottest row, about 18 writes/s | 140 | 33,000 | 130,000 |
+| Extra disk | 117 to 208 MiB | The log since the cut | The log since the cut |
+| At the limit | The cut is released | Bulk writes wait from 128 MiB, with the default heap | All writes wait from 256 MiB, after about 33 minutes |
+
+At the production rate of 100 writes/s per shard, two hours would be about 240 MiB: at the limit, with no room for a burst or a second export.
+Holding back cleanup fails the database, and a checkpoint fails only the export.
+
+Extra disk came in one step, at the first compaction, and then stayed level. The run wrote about 1% of the shard, so it does not exercise the
+bound of one copy, which follows from the checkpoint's files being fixed. The heap after young collections rose by about 7 MiB a minute on
+every node, holder or not, and fell at each full collection; resident memory is the steadier figure. No page yielded in this run, so yielding is
+covered only by a simulated scenario.
+
+## Mistakes
+
+- The first harness ran a short benchmark for a baseline. Its checker scans all 48 million rows before and after, 3 minutes each time, so it was
+  abandoned and the hold started 6 minutes late.
+- A batch of speed runs was lost because a collector flag in `CELLGATE_JAVA_OPTIONS` also reached `cluster status`, which chooses its own.
