@@ -17,7 +17,7 @@ final class AdmissionControl {
   /**
    * Long batches cost less per request, so a shorter budget refuses load that the loop could serve.
    */
-  private static final long BATCH_BUDGET_NANOS = MILLISECONDS.toNanos(100);
+  private static final long BATCH_BUDGET_NANOS = MILLISECONDS.toNanos(50);
 
   /**
    * When refusals alone fill a batch, this part of it still admits work, so writes never starve.

@@ -15,22 +15,22 @@ class AdmissionControlTest {
 
   @Test
   void absorbsABurstThenLimitsEachBatchToItsBudget() {
-    for (int batch = 0; batch < 4; batch++) {
-      assertThat(runBatch(50, 10)).isEqualTo(50);
+    for (int batch = 0; batch < 8; batch++) {
+      assertThat(runBatch(50, 5)).isEqualTo(50);
     }
-    assertThat(runBatch(50, 10)).isEqualTo(13);
-    assertThat(runBatch(50, 10)).isEqualTo(11);
-    assertThat(runBatch(5, 10)).isEqualTo(5);
+    assertThat(runBatch(50, 5)).isEqualTo(13);
+    assertThat(runBatch(50, 5)).isEqualTo(11);
+    assertThat(runBatch(5, 5)).isEqualTo(5);
   }
 
   @Test
   void absorbsABurstAgainAfterTheOverloadEnds() {
-    IntStream.range(0, 30).forEach(_ -> runBatch(50, 10));
+    IntStream.range(0, 30).forEach(_ -> runBatch(50, 5));
     loop.advanceTime(SECONDS.toNanos(1));
 
-    assertThat(runBatch(5, 10)).isEqualTo(5);
-    assertThat(runBatch(50, 10)).isEqualTo(50);
-    assertThat(runBatch(50, 10)).isEqualTo(50);
+    assertThat(runBatch(5, 5)).isEqualTo(5);
+    assertThat(runBatch(50, 5)).isEqualTo(50);
+    assertThat(runBatch(50, 5)).isEqualTo(50);
   }
 
   @Test
@@ -45,7 +45,7 @@ class AdmissionControlTest {
   void oneLongPauseIsNotOverload() {
     runBatch(1, 10_000);
 
-    assertThat(runBatch(50, 10)).isEqualTo(50);
+    assertThat(runBatch(50, 5)).isEqualTo(50);
   }
 
   /** Returns the number of admitted requests. A refusal takes no time. */
