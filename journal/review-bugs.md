@@ -43,6 +43,9 @@ alive, which also bounds the time of a page.
 - 32,000 statements made by mutating the SQL test scripts, and by combining types with extreme defaults and values: no
   internal error and no stopped process.
 - 21 operators nested 40 deep, to find a binder that copies its operand: the limit on expanded nodes catches each.
+- 7,318 cross-shard transactions with savepoints, beside random `KILL`, `KILL QUERY`, statement timeouts of 5 to 50 ms and
+  81 schema changes: each acknowledged one was applied once, no refused one had an effect, the index matched its table,
+  and no lock or open transaction remained.
 
 ## Known limits
 
