@@ -22,6 +22,13 @@ two at a moderate rate for latency. `ResilienceScenarioTest` checks the same lim
 - The client sized its carrier threads from the base rate, so an overload run measured the client.
 - A verdict passed when its reference latency was infinite.
 
+## Unexplained
+
+The peak runs with the 100 ms budget were mostly saturated before their fault, and their control refused 33,205 requests,
+although the same rate had left headroom ten minutes earlier. One machine with the same code and a 50 ms budget answered
+35,500 reads/s meanwhile, which suggests busy hosts. A regression between the two builds is not excluded: alternate them on a
+quiet machine.
+
 ## Each defence switched off
 
 `alternatives/defences-off.patch` adds the switches. Two cores per site and 4,000 reads/s, except for admission.

@@ -21,9 +21,10 @@ The changes were not measured separately, and runs of one build differed widely.
 |---|---|---|---|---|
 | Before, with a profiler attached for the UPDATE | 13.2 and 5.2 s | 8 | 2.7 s | 5 |
 | The first four changes | 32.7 s | 6 | 3.5 s | 3 |
-| All five, and a better key hash | 4.5, 4.5 and 3.0 s | 2 | 1.3 s | 5 |
+| All five, and a better key hash | 4.5, 4.5 and 3.0 s | 2 | 1.3 s | 5 and 2 |
+| The same with `-Xms640m -XX:+AlwaysPreTouch` | 3.9, 4.1 and 2.7 s | 0 | 1.6 s | not run |
 
-So the large value is no better. On a 32-core machine with one shard and no other traffic, the UPDATE took 1.3 to 1.8 s and
+So the large value is not clearly better. On a 32-core machine with one shard and no other traffic, the UPDATE took 1.3 to 1.8 s and
 the value 0.5 to 0.9 s, with no election.
 
 ## What is left
