@@ -31,9 +31,12 @@ These choices were reasoned, not measured against their alternatives.
   tables with 4,000 conjuncts still took 3.7 s, hence the limit of 1,024. Repeated aliases and very large expressions had
   the same flaw, by inspection: the first are now counted, and the second shorten pages.
 
-## Beside MariaDB
+## Beside MariaDB, first measurement
 
-`query-execution-benchmark.py` runs one `mariadb` client against each server in turn, and checks that the rows are equal.
+These figures, and those of changes 1 to 4, were taken while a bug kept all hot code at the C1 tier.
+[docs/query-performance.md](../docs/query-performance.md) has the current ones.
+
+One `mariadb` client ran against each server in turn, and the rows were compared.
 One virtual machine with 8 AMD EPYC cores held the client, MariaDB 10.11 and all 23 processes of 4 shards with 40 ms links.
 All data was in memory. Times are milliseconds per statement: the median of three runs after a warm-up, with the worst in
 parentheses; the load ran once. CPU is that of all servers above idle, and is rough.
@@ -84,14 +87,82 @@ a p99.9 of 31 to 43 ms before and 60 to 75 ms after. The old size is `PageLimits
 Decoding integer keys without `BigInteger` looked like the cost of a covering range. It showed no gain (0.73 to 0.82 ms per
 node before, 1.0 to 1.2 ms after a restart that also changed other code), so it was dropped.
 
+## Bulk load
+
+With the optimizing compiler, no query was more than 3.5 times slower than MariaDB, so load was the worst gap. All times here are
+from virtual machines with 8 cores that ran the whole cluster.
+
+### What the design requires
+
+An autocommit INSERT of 2,000 orders takes 156 to 162 ms, against MariaDB's 26 to 31 ms.
+
+| Part | ms | Required? |
+|---|---|---|
+| PREPARE: to a remote primary, and from it to a quorum | 80 | Yes. This alone is 2.6 to 3 times MariaDB's time |
+| A separate round trip to execute | 40 | No; see below |
+| Parsing, executing, logging and applying | 36 to 42 | Partly. With `--link-rtt 0ms`, three runs in a new cluster took 39 to 99 ms |
+
+Ten INSERTs per transaction share one PREPARE, and take half the time. INSERTs of 10,000 rows take 40% of the time, although their
+2,500 rows per shard need two pages and so a fourth round trip.
+
+A warm cluster loading on eight connections used 80 to 137 µs of CPU per row for five copies, and MariaDB 23 to 25 µs for one (13 µs on one
+connection). A new cluster used about twice as much, because 23 JVMs each compile the same code. Its profile before changes 6 and 7,
+from one run on a busy 32-core machine:
+
+| Share | Where |
+|---|---|
+| 51% | Node event loops. A third of that was `TreeMap` insertion and removal, for recent versions and intents |
+| 17% | Garbage collection on nodes: each version lives 7 s, so all are promoted. Full collections took up to 320 ms |
+| 17% | JIT compilation |
+| 7% | Log writes, fsync and RocksDB flushes |
+| 4% | Parsing and planning in the router |
+
+I expected the lock table to matter. Its own methods had under 1%, since only primaries lock.
+
+The history limit is 128 MiB per 7 s and shard with the default heap. An order counts about 700 bytes (two keys, and their copy in the
+PREPARE record), which allows about 26,000 rows/s per shard. It was not the limit in the one case that I tested:
+400,000 orders into one shard took 10.1 and 11.5 s with the default heap, and 10.2 and 11.1 s with `-Xmx4g`.
+
+### Changes
+
+Change 5 is a bug fix. Admission control gave each batch of ready connections 10 ms, and a large INSERT takes longer than that to
+parse. Eight loading clients therefore looked like overload, and both loads of 1,000,000 orders aborted with error 9002. A batch
+now always admits eight statements, and no later load was refused.
+
+Changes 6 and 7 were timed on 1,000,000 orders and eight connections, with a new cluster for each run, alternated three times.
+
+| # | Change | Seconds | CPU seconds |
+|---|---|---|---|
+| | Before | 29.1, 30.3, 29.8 | 198, 210, 211 |
+| 6 | Index an intent's keys only when a request searches. A replica's PREPAREs are usually resolved before any does | 27.5, 29.0, 28.3 | 185, 188, 186 |
+| 7 | With 6: recent versions in sorted leaves of 32 keys. Consecutive keys reuse their leaf, and eviction searches no tree | 27.6, 25.3, 26.5 | 179, 164, 169 |
+
+Each saves about a tenth of the CPU. Neither helps one connection, which waits for round trips: 82 s before, 81 s after on the same
+machine. Their effect on point reads under load was not measured. A leaf is freed only when empty, so a history with one key left in
+each leaf uses about 350 bytes per key more than it accounts for.
+
+### Not built
+
+- **PREPARE with the last batch** would save 40 of 160 ms. But one shard could then be prepared while another waits for a lock or for
+  memory, and a prepared transaction holds back the site cut for all readers, and forwards no deadlock probes. It needs an attempt
+  that never waits, an abort and a retry, which is a change to the commit protocol.
+- **Indexing recent versions only on the first read** would spare the copies that serve none, but that read, or a failover, would
+  index 7 s of writes at once.
+- **Sharing the PREPARE record's bytes with its versions** would double the history limit for wide rows.
+
+### Mistakes in measuring
+
+- The script subtracted the cluster's idle CPU, measured while the JVMs were still compiling, and reported negative CPU. It now
+  subtracts nothing.
+- A TLS connection took 40 ms on both servers. With `--ssl-ca` in place of `--ssl` it takes 10 to 12 ms, so most of that was the client.
+- A direct `ByteBuffer` in `RocksCursor` gained nothing: 260 to 280 ns per row either way.
+
 ## Remaining gaps
 
-- **Bulk load from one connection** is 6 to 9 times slower. A multi-shard INSERT pays a round trip to execute and two to
-  prepare, 120 ms in all, while MariaDB replicates nothing. Sending PREPARE with the last batch would save one. Load on
-  several connections; that was not timed.
+- **Bulk load**, as above.
 - **Scans on remote primaries** are still 10 times slower than on local replicas. Running several pages per request,
   yielding between them, would remove the round trips without longer stalls.
-- **Scans cost 0.7 to 1.8 µs of CPU per row**, 2.5 to 7 times MariaDB's. For COUNT(*), RocksDB had 38% of a node's samples
+- **Scans cost 0.8 to 2 µs of CPU per row**, 3 to 5 times MariaDB's. For COUNT(*), RocksDB had 38% of a node's samples
   and the JVM's native code, mostly JNI array calls, 18%; compiled Java had 26%. The next step is a cursor that returns many
   rows per JNI call.
 - The router does not fetch the next pages while it sorts the current ones.

@@ -7,7 +7,9 @@ Needs Linux and mariadb-server. docs/query-performance.md has the method and the
 import argparse
 import random
 import re
+import signal
 import statistics
+import sys
 import tempfile
 import time
 from collections.abc import Callable
@@ -127,6 +129,8 @@ def main() -> None:
     options = parser.parse_args()
     if min(options.orders) < 1000 or min(options.runs, options.load_runs) < 1:
         parser.error("--orders must be at least 1000, and --runs and --load-runs at least 1")
+    # SystemExit stops the servers; the default action would leave them running.
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     for order_count in options.orders:
         with tempfile.TemporaryDirectory() as directory:
             compare_servers(order_count, Path(directory), options)
