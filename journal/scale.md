@@ -1,0 +1,88 @@
+# From 8 to 256 shards
+
+## Problem
+
+Nothing above 8 shards had run as real processes. The target is 1,280 nodes at 400,000 reads/s and 25,000 writes/s. The results
+are in docs/scale.md. They are of commit `f296ced` with changes 1 to 4 below. Machine time allowed one run of each, on virtual
+machines whose speed differs by a factor of 2 or more.
+
+## Changes
+
+### 1. Placement put the primaries on a few hosts
+
+Found by reading. Copies were dealt round-robin, and the order of primaries repeats every 20 copies of a site, so with 10 hosts
+at most 4 would get a primary. Copies are now placed rank by rank on the least used host. `--routers` was added, because a router
+with 8 threads on each of 51 hosts would open about 240,000 connections.
+
+### 2. Recovery of a wide transaction was quadratic
+
+Loading 64 shards caused 377 step-downs in under 3 minutes, with processes silent for 2 s. A load batch is a transaction over
+every shard. Once one is in doubt for 700 ms, each participant asked all five copies of every other, on new TLS connections, every
+100 ms: 20,000 connections at 64 shards and 327,000 at 256. That slows the next commits past 700 ms too.
+
+Now the first two participants ask everyone, and the others ask those two. The timeout and the retry interval grow by 4 ms per
+extra participant. Transactions on two shards are unchanged. The cost is that the others cannot decide while both of those
+shards have no primary.
+
+Loading 256 shards afterwards caused no step-down. **That is not this change's gain alone**, and the cause was read from the code
+and not observed: the same build moved TLS handshakes off the event loop and had change 3, and hosts had 25 nodes instead of 36.
+`WideCommitScenarioTest` isolates it: at 48 shards a whole recovery must take at most 2,880 inquiries, where one round took 11,280.
+
+### 3. Compiler threads at a lower priority
+
+After a start under load, optimizing compiler threads took 15% of a host with 36 nodes, and the host stayed 85% busy for over a
+minute, against 65% later. Nodes now run them at nice 10. The gain was not measured by itself.
+
+### 4. BoringSSL instead of the JDK's TLS
+
+The guess was that 1,280 JVMs, each compiling the JDK's TLS, would be much slower than one shared library. Two 8-shard clusters
+ran side by side on the same hosts at 12,500 reads/s each:
+
+| | Server cores, two runs | Private memory per node | Last primary after the start |
+|---|---|---|---|
+| JDK | 5.81, 5.72 | 314 MiB | 23.5 s |
+| BoringSSL | 5.93, 5.43 | 309 MiB | 22.9 s |
+
+**There is no measurable gain.** It stays because every large run used it. `-Dio.netty.handler.ssl.noOpenSsl=true` selects the
+JDK's. A third run missed its start time, and latency was unusable because one host lost 3.7 cores to the hypervisor.
+
+## The network, and two wrong guesses
+
+| 64 shards | Reads/s offered | Token read p50 | Point reads |
+|---|---|---|---|
+| One router host per site, separate client hosts | 100,000 | 13 to 20 ms | Client backlog, timeouts |
+| Two per site | 100,000 | 11 to 14 ms | The same |
+| Two per site | 70,000 | 8 to 14 ms | The same on most clients |
+
+The first guess was that one router host's tunnel was full. Doubling the hosts changed little. Timing a bare TCP connect showed
+2.4 to 3.9 ms between any two hosts of a site, so the two hops of a read took most of the 10 ms mean for which `bench` provides
+connections. Clients then moved onto the router hosts, with three times the connections.
+
+The second guess was that a quarter or half of the rate would bring p99 under 10 ms. At 200,000 reads/s the router hosts sent
+611,000 packets/s, against 888,000 at 400,000, and their tunnels used 17.7 cores against 19.1. About 240,000 of those are requests.
+With a few requests per second on each connection, most of the rest are probably bare TCP acknowledgements.
+
+## Where a node's CPU goes
+
+A profile of ten nodes at 64 shards is flat. Running reads takes 25%, of which RocksDB is 15%; writing to sockets 19%; reading from
+them 26%; `epoll` and waking 12%. A node is 10% busy and shares its host with dozens of others, so most messages find a cold core.
+Young collections take 7 ms at the median and 28 ms at p99, 0.04% of the time. Full ones take 96 ms, about once an hour per node.
+
+## Not tried
+
+- One connection per router process instead of per thread, or one per pair of hosts. Either would let requests share packets,
+  at the price of a thread hand-off. This is the first thing to try.
+- A read cache window per router instead of per thread. The hit rate falls from 34% at 8 shards to 16% at 256, and to 5% at a
+  tenth of the load.
+- A hedge delay that follows the measured latency. It is 4 to 8 ms, under this network's round trip, so hedges used their whole
+  5% budget all the time.
+- Trackers on routers that have no clients. Two of the four hosts that fell behind ran one.
+
+## Failures of the method
+
+- Touching new memory costs about 4 s per GiB on these machines, so `-Xms8g` made clients miss their start time.
+- `CELLGATE_JAVA_OPTIONS` with a collector fails in `cluster start`, which selects its own.
+- An export's `--rate` is per shard, and the shard of the most frequent buyer has 5% of all orders. At 7 KB/s it was still running
+  six minutes later, with an estimate of 7 s left: the estimate does not account for skew.
+- One client missed the start of the second site loss, and was cut off while reconciling the 40,000 reads/s run. Its keys were not
+  checked in those two.
