@@ -44,9 +44,12 @@ one-way delay) force a snapshot move. An acknowledged write is committed, so the
 position, which trails its clock by a round trip and is usually below the snapshot.
 
 Moving a snapshot was to be a separate request before the statement's retry. It is the same `Execute` request with no
-program, sent in parallel with the retry, which saves a round trip. A transaction that has only locked rows has nothing
-to validate, and the node moves its snapshot without asking.
+program, sent in parallel with the retry, which saves a round trip. A transaction on one shard has nothing to
+validate elsewhere, and the node moves its snapshot without asking.
 
 One hole found on paper: a transaction locks a row on shard 1, loses that lock in a failover, moves its snapshot on
-shard 2, and commits without writing. No PREPARE notices the lost lock, and it has seen two points in time. Such a
-commit now confirms its locks first.
+shard 2, and commits without writing. No PREPARE notices the lost lock, and it has seen two points in time. I made such a
+commit confirm its locks. That was too late: the client had already seen the rows. A second fix covered `FOR UPDATE`
+queries, and two simulator seeds in 100,000 then showed the same through writes. Now every move of a snapshot is confirmed
+by every shard where the transaction holds a lock, in the same round trip as the retry. A cross-shard transaction whose
+later statement meets a newer row pays one more round trip for it; I had been saving that at the cost of a promise.

@@ -66,3 +66,15 @@ Test: `copyCatchesUpBySnapshotOnceItsDiskHasSpace`.
 - With a lock timeout of 50 s, clients that idle for up to 8 s while holding a hot row made queues that needed over 30 s
   to drain (3 of 4,000 seeds). The traces showed steady progress. The 30 s now restart whenever a session ends; the
   sessions are finite, so one that never ends still fails the run.
+
+## A writer that lost a lock saw half of the next writer (wrong answer)
+
+Seeds 59666 and 90566, after timing changes elsewhere had reshuffled the schedules; the same 100,000 seeds had passed twice.
+A transaction wrote a row, lost that lock in a failover, and then moved its snapshot on another shard. It could not commit,
+but its statements had shown one cross-shard transaction in part. The root cause was treating locked rows as needing no
+validation. See `commit-protocol.md`. `writerThatLostALockDoesNotSeeHalfOfTheNextWriter` covers it.
+
+## A timer for every waiting call (overload)
+
+Seed 12 with 256 shards: during a long outage, one router ran over 100,000 events in a second. Each waiting call of each
+256-shard read had its own timer. Calls now share one timer per 4 ms.

@@ -207,7 +207,7 @@ final class BatchRun {
     return new Reply.Executed(
         result,
         transaction.snapshot,
-        !transaction.reads.isEmpty() || transaction.hasLockedReads,
+        !transaction.reads.isEmpty(),
         !transaction.owner.keys.isEmpty() || transaction.hasWrites(),
         transaction.hasWrites());
   }

@@ -52,12 +52,6 @@ final class OpenTransaction {
   /** The last uncommitted entry whose values the transaction has seen. */
   long dependencyIndex;
 
-  /**
-   * Whether a query returned locked rows or own writes. They are not in {@link #reads}, and what
-   * the client saw of them holds at a later snapshot only if the locks have survived.
-   */
-  boolean hasLockedReads;
-
   @Nullable BatchRun running;
 
   OpenTransaction(Connection connection, TransactionId id, long snapshot, long uncertaintyLimit) {

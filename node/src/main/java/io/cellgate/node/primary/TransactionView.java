@@ -44,7 +44,7 @@ final class TransactionView implements ShardView {
   private final NavigableMap<byte[], Write> writes = new TreeMap<>(KeyRange.KEY_ORDER);
   private final List<KeyRange> discardedRanges = new ArrayList<>(0);
   private final List<Supplier<KeyRange>> reads = new ArrayList<>();
-  private boolean hasReadLockedRow;
+
   private long writeBytes;
   private long requiredSnapshot;
 
@@ -70,7 +70,6 @@ final class TransactionView implements ShardView {
 
   void keepReads(int batch) {
     reads.forEach(read -> transaction.addRead(batch, read.get()));
-    transaction.hasLockedReads |= hasReadLockedRow && writes.isEmpty();
   }
 
   void keepWrites(int batch) {
@@ -82,7 +81,7 @@ final class TransactionView implements ShardView {
   public byte @Nullable [] get(byte[] key) {
     Write own = findOwnWrite(key);
     if (own != null) {
-      hasReadLockedRow = true;
+
       return own.value();
     }
     reads.add(() -> KeyRange.ofKey(key));
@@ -127,7 +126,7 @@ final class TransactionView implements ShardView {
 
   @Override
   public byte @Nullable [] getForUpdate(byte[] key) {
-    hasReadLockedRow = true;
+
     Write newest = lockKey(key);
     return newest == null ? versions.get(key, Long.MAX_VALUE) : newest.value();
   }

@@ -111,15 +111,15 @@ final class CopyCall {
     }
     if (isPending()) {
       client
-          .getLoop()
-          .schedule(
+          .getSlowCalls()
+          .scheduleCheck(
+              this,
               Math.clamp(
                   elapsedNanos / 2,
                   MIN_CHECK_INTERVAL_NANOS,
                   outstandingCount > 0
                       ? MAX_OUTSTANDING_CHECK_INTERVAL_NANOS
-                      : MAX_CHECK_INTERVAL_NANOS),
-              this::checkProgress);
+                      : MAX_CHECK_INTERVAL_NANOS));
     }
   }
 

@@ -32,6 +32,11 @@ final class Participant {
     this.shard = shard;
   }
 
+  /** Locked rows hold at a later snapshot only if the locks survived, which a failover prevents. */
+  boolean dependsOnSnapshot() {
+    return hasReads || hasLocks;
+  }
+
   void update(Reply.Executed reply) {
     opened = true;
     snapshot = reply.snapshot();

@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A read-write transaction. Every batch returns data of one snapshot. When a shard needs a newer
- * one, the batch runs again there, and every shard that was read confirms that its reads still
- * hold.
+ * one, the batch runs again there, and every shard that was read or locked confirms that its reads
+ * and locks still hold.
  */
 final class PrimaryTransaction implements Transaction {
   private static final int MAX_SNAPSHOT_ADVANCES = 64;
@@ -52,7 +52,7 @@ final class PrimaryTransaction implements Transaction {
 
   @Override
   public void execute(List<ShardRequest> requests, Callback<List<Page>> callback) {
-    startBatch(new Batch(requests, false, false, callback));
+    startBatch(new Batch(requests, false, callback));
   }
 
   @Override
@@ -62,7 +62,7 @@ final class PrimaryTransaction implements Transaction {
             && participants.keySet().stream()
                 .allMatch(shard -> shard == requests.getFirst().shard());
     if (singleShard) {
-      startBatch(new Batch(requests, true, false, callback));
+      startBatch(new Batch(requests, true, callback));
       return;
     }
     execute(
@@ -98,21 +98,8 @@ final class PrimaryTransaction implements Transaction {
     } else if (participants.values().stream().anyMatch(participant -> participant.hasWrites)) {
       commitWrites(callback);
     } else {
-      // No PREPARE will prove that the locks outlasted a move of the snapshot, so a batch does.
-      startBatch(
-          new Batch(
-              List.of(),
-              false,
-              true,
-              Callback.of(
-                  _ -> {
-                    close();
-                    callback.onSuccess(position);
-                  },
-                  error -> {
-                    close();
-                    callback.onFailure(error);
-                  })));
+      close();
+      callback.onSuccess(position);
     }
   }
 
@@ -206,20 +193,16 @@ final class PrimaryTransaction implements Transaction {
   private final class Batch {
     final List<ShardRequest> requests;
     final boolean commits;
-    final boolean confirmsLocks;
+
     final Callback<List<Page>> callback;
     final int number = nextBatch++;
     final long startNanoTime = client.getLoop().nanoTime();
     int advanceCount;
 
-    Batch(
-        List<ShardRequest> requests,
-        boolean commits,
-        boolean confirmsLocks,
-        Callback<List<Page>> callback) {
+    Batch(List<ShardRequest> requests, boolean commits, Callback<List<Page>> callback) {
       this.requests = requests;
       this.commits = commits;
-      this.confirmsLocks = confirmsLocks;
+
       this.callback = callback;
     }
 
@@ -248,11 +231,10 @@ final class PrimaryTransaction implements Transaction {
       boolean mayAdvance =
           requests.size() == 1
               && participants.values().stream()
-                  .allMatch(
-                      participant -> !participant.hasReads || targetSet.contains(participant));
+                  .allMatch(participant ->
+                      !participant.dependsOnSnapshot() || targetSet.contains(participant));
       for (Participant participant : participants.values()) {
-        if (participant.snapshot < snapshot
-            && (participant.hasReads || (confirmsLocks && participant.hasLocks))) {
+        if (participant.snapshot < snapshot && participant.dependsOnSnapshot()) {
           targetSet.add(participant);
         }
       }

@@ -216,13 +216,22 @@ final class CommitScenarioTest extends Scenario {
   }
 
   @Test
-  void transactionThatLostALockDoesNotSeeHalfOfTheNextWriter() {
+  void queryThatLostALockDoesNotSeeHalfOfTheNextWriter() {
+    assertLostLockHidesTheNextWriter(Kind.LOCK);
+  }
+
+  @Test
+  void writerThatLostALockDoesNotSeeHalfOfTheNextWriter() {
+    assertLostLockHidesTheNextWriter(Kind.APPEND);
+  }
+
+  private void assertLostLockHidesTheNextWriter(Kind firstOperation) {
     SessionRecord reader =
         start(
             "b",
             SessionPlan.create(
                 Mode.COMMIT,
-                Statement.create(Kind.LOCK, X),
+                Statement.create(firstOperation, X),
                 Statement.create(Kind.LOCK, Y).withDelay(SECONDS.toNanos(4))));
     runForMillis(500);
     getCopy(0, 0).losePower();

@@ -183,7 +183,8 @@ public sealed interface Request extends Message {
    * @param batch increases within a transaction; repeating a number replaces that attempt
    * @param firstDiscardedBatch writes from this batch on were rolled back
    * @param snapshot if it is above the previous one, earlier reads are validated first
-   * @param mayAdvance whether the node may move the snapshot, since no other shard was read
+   * @param mayAdvance whether the node may move the snapshot, since no other shard was read or
+   *     locked
    * @param commitId if present, the node commits after the last page
    * @param work null to validate only
    */
