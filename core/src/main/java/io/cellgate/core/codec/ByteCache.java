@@ -45,6 +45,12 @@ public final class ByteCache {
 
   /** Replaces the value of {@code key}. A large value only removes the old one. */
   public void put(byte[] key, byte[] value) {
+    ByteReader old = find(key);
+    if (old != null && old.getRemaining() == value.length) {
+      // In place, so that a key which is replaced all the time does not fill the ring.
+      System.arraycopy(value, 0, old.getBuffer(), old.getOffset(), value.length);
+      return;
+    }
     remove(key);
     long recordBytes = (long) HEADER_BYTES + key.length + value.length;
     if (recordBytes > Math.min(8 << 10, 1 << chunkShift)) {

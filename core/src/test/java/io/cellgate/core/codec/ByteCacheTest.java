@@ -49,6 +49,15 @@ class ByteCacheTest {
         .isGreaterThan(98_000);
   }
 
+  @Test
+  void replacingAValueOfEqualLengthEvictsNothing() {
+    ByteCache cache = new ByteCache(1 << 10);
+    cache.put(encodeKey(1), encodeKey(1));
+    IntStream.range(0, 1000).forEach(version -> cache.put(encodeKey(2), encodeKey(version)));
+    assertThat(cache.find(encodeKey(1))).isNotNull();
+    assertThat(cache.find(encodeKey(2)).readInt()).isEqualTo(999);
+  }
+
   private static byte[] encodeKey(int key) {
     return new ByteWriter().writeInt(key).toByteArray();
   }
