@@ -49,3 +49,9 @@ In the marketplace mix the hit rate is only 50 to 54%, because the keys that are
 
 It had 3 hits in 500 seeds, because every simulated request had unique arguments. With repeated reads it has about 30 a
 seed, and catches all five faults planted in the cache.
+
+## The cache grew without its working set
+
+At 8,000 reads/s on 8 shards, a router's live heap was 89, 160 and 232 MiB after 4, 8 and 12 minutes. It was bounded by the
+cache's size, but nearly all of it was superseded results for hot rows. A value of equal length is now replaced in place.
+That slowed the growth from 18 to 10 MiB a minute; the rest is rows read for the first time or changed in length.

@@ -83,3 +83,11 @@ Nine of the simulator's patches were applied to real processes: 2 shards, 300 op
 
 The last three probably need a fault within a very short window, which a few faults a minute do not hit. For such bugs the evidence
 is the simulator's, not `verify`'s.
+
+## An export lost both holders of its cut (not fixed)
+
+Seed 180 at an 80 ms round trip, 1,777 s into the run. The export began while site c was killed, so shard 3 was frozen in sites
+a and b only. Site b was wiped 20 s later, and 12 s after that the holder in a had a file damaged and rebuilt itself, which
+discards its checkpoints. The export failed with a clear error, and no answer was wrong. The cluster had healed between these
+faults, but the cut had not: nothing restores a lost holder, and after 7 s no other copy can freeze that position. The fix is to
+copy a surviving holder's checkpoint to another replica. The check stays as it is, and fails until then.
