@@ -12,7 +12,6 @@ import io.cellgate.router.session.SqlLoop;
 import io.cellgate.router.session.SqlServer;
 import io.cellgate.router.session.SqlServerOptions;
 import io.cellgate.transport.netty.EventLoops;
-import io.cellgate.transport.netty.IoBackend;
 import io.cellgate.transport.netty.NettyEventLoop;
 import io.cellgate.transport.netty.NettyNetwork;
 import io.netty.channel.ReflectiveChannelFactory;
@@ -53,7 +52,6 @@ public final class RouterProcess {
         new EventLoops(
             "sql",
             threadCount > 0 ? threadCount : Runtime.getRuntime().availableProcessors(),
-            IoBackend.createForManySockets(),
             ProcessContext::haltProcess);
     long cacheBytes =
         Math.min(
@@ -105,7 +103,7 @@ public final class RouterProcess {
     try {
       server.listen(
           loops.getGroup(),
-          new ReflectiveChannelFactory<>(loops.getBackend().serverChannelType()),
+          new ReflectiveChannelFactory<>(EventLoops.getServerChannelType()),
           address);
     } catch (Exception e) {
       // Netty rethrows the IOException of a failed bind without declaring it.

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cellgate.core.auth.PasswordHash;
 import io.cellgate.core.runtime.Counters;
 import io.cellgate.transport.netty.EventLoops;
-import io.cellgate.transport.netty.IoBackend;
 import io.cellgate.transport.netty.NettyEventLoop;
 import io.netty.channel.ReflectiveChannelFactory;
 import java.net.InetAddress;
@@ -32,8 +31,7 @@ final class TestServer implements AutoCloseable {
   final Counters counters = new Counters();
   final ObservedCluster cluster;
   private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
-  private final EventLoops loops =
-      new EventLoops("sql-test", 1, IoBackend.createForManySockets(), fatalErrors::add);
+  private final EventLoops loops = new EventLoops("sql-test", 1, fatalErrors::add);
   private final List<SqlServer> routers = new ArrayList<>();
   private final List<Connection> connections = new ArrayList<>();
   private final int firstPort;
@@ -58,7 +56,7 @@ final class TestServer implements AutoCloseable {
     return router
         .listen(
             loops.getGroup(),
-            new ReflectiveChannelFactory<>(loops.getBackend().serverChannelType()),
+            new ReflectiveChannelFactory<>(EventLoops.getServerChannelType()),
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
         .getPort();
   }

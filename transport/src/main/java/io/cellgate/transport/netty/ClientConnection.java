@@ -71,7 +71,7 @@ final class ClientConnection extends NettyConnection {
     var _ =
         new Bootstrap()
             .group(network.getLoop().getExecutor())
-            .channel(network.getLoop().getBackend().channelType())
+            .channel(EventLoops.getChannelType())
             .option(ChannelOption.WRITE_BUFFER_WATER_MARK, NettyNetwork.WATER_MARK)
             .handler(
                 new ChannelInitializer<>() {

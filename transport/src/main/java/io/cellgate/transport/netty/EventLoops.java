@@ -4,6 +4,15 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.ServerSocketChannel;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayList;
@@ -13,28 +22,23 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 
-/** The event loop threads of a process. */
+/** The event loop threads of a process: epoll on Linux, NIO elsewhere. */
 public final class EventLoops implements AutoCloseable {
-  private final IoBackend backend;
   private final EventLoopGroup group;
   private final ExecutorService blockingExecutor;
   private final List<NettyEventLoop> loops = new ArrayList<>();
-
-  public EventLoops(String threadName, int loopCount, Consumer<Throwable> onFatalError) {
-    this(threadName, loopCount, IoBackend.createDefault(), onFatalError);
-  }
 
   /**
    * Starts {@code loopCount} daemon threads.
    *
    * @param onFatalError receives each exception that escapes a task or a connection handler
    */
-  public EventLoops(
-      String threadName, int loopCount, IoBackend backend, Consumer<Throwable> onFatalError) {
-    this.backend = backend;
+  public EventLoops(String threadName, int loopCount, Consumer<Throwable> onFatalError) {
     group =
         new MultiThreadIoEventLoopGroup(
-            loopCount, new DefaultThreadFactory(threadName, true), backend.handlerFactory());
+            loopCount,
+            new DefaultThreadFactory(threadName, true),
+            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     // No queue: a log fsync must not wait behind an engine flush. Callers bound their own calls.
     blockingExecutor =
         Executors.newCachedThreadPool(
@@ -42,12 +46,16 @@ public final class EventLoops implements AutoCloseable {
     for (EventExecutor executor : group) {
       loops.add(
           new NettyEventLoop(
-              (io.netty.channel.EventLoop) executor, backend, blockingExecutor, onFatalError));
+              (io.netty.channel.EventLoop) executor, blockingExecutor, onFatalError));
     }
   }
 
-  public IoBackend getBackend() {
-    return backend;
+  public static Class<? extends ServerSocketChannel> getServerChannelType() {
+    return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+  }
+
+  public static Class<? extends SocketChannel> getChannelType() {
+    return Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class;
   }
 
   public EventLoopGroup getGroup() {

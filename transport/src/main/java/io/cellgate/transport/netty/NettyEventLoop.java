@@ -21,7 +21,6 @@ import java.util.random.RandomGenerator;
 /** An {@link EventLoop} on a Netty thread. After a fatal error or shutdown it runs no more work. */
 public final class NettyEventLoop implements EventLoop {
   private final io.netty.channel.EventLoop executor;
-  private final IoBackend backend;
   private final Executor blockingExecutor;
   private final Consumer<Throwable> onFatalError;
   private final RandomGenerator random =
@@ -31,11 +30,9 @@ public final class NettyEventLoop implements EventLoop {
 
   NettyEventLoop(
       io.netty.channel.EventLoop executor,
-      IoBackend backend,
       Executor blockingExecutor,
       Consumer<Throwable> onFatalError) {
     this.executor = executor;
-    this.backend = backend;
     this.blockingExecutor = blockingExecutor;
     this.onFatalError = onFatalError;
   }
@@ -92,7 +89,7 @@ public final class NettyEventLoop implements EventLoop {
     ChannelFuture result =
         new ServerBootstrap()
             .group(executor)
-            .channel(backend.serverChannelType())
+            .channel(EventLoops.getServerChannelType())
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override
@@ -113,10 +110,6 @@ public final class NettyEventLoop implements EventLoop {
           result.cause());
     }
     return ((InetSocketAddress) result.channel().localAddress()).getPort();
-  }
-
-  IoBackend getBackend() {
-    return backend;
   }
 
   boolean hasFailed() {
