@@ -62,3 +62,11 @@ millisecond to collect requests. The 10 ms budget has room for both.
 They wait 23 ms (writer in the primaries' site) or 43 ms (elsewhere) at the median, against 2 ms after a single-shard
 write, because the client is answered before RESOLVE has travelled to the replica. The router could tell replicas the
 outcome directly. Not built: the replica must also have closed the commit position, which takes as long.
+
+## io_uring is out again
+
+It was the routers' default for an hour, and passed every fault run. Then a test process that opens and closes such loops
+aborted with `tcache_thread_shutdown(): unaligned tcache chunk detected`: a corrupted native heap. With the aborted command
+above, that is two aborts, both in processes that close io_uring loops, and none that I saw with epoll. I should have taken the first
+seriously. The cause is not found, so it may not be limited to shutdown. `alternatives/io-uring.patch` has the change; it is worth
+about 15% of a point read once the cause is known.
