@@ -54,6 +54,9 @@ public final class ClusterClient implements Cluster {
     this.readCache = new ReadCache(this, shards.size(), results);
     this.slowCalls = new SlowCallDetector(loop);
     this.metrics = ClientMetrics.register(monitor.getCounters());
+    // Calls to the old primary then move to its successor without the connection's timeout.
+    monitor.addFailoverListener(
+        (shard, copyIndex) -> loop.execute(() -> getLinks(shard).getLink(copyIndex).close()));
   }
 
   @Override

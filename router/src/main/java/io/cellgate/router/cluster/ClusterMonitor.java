@@ -10,6 +10,7 @@ import io.cellgate.core.topology.Topology;
 import io.cellgate.transport.Network;
 import io.cellgate.transport.protocol.CopyReport;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,12 @@ public final class ClusterMonitor {
   private static final long UPDATE_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
   private static final int UPDATES_PER_BROADCAST = 25;
 
+  /** Runs on the monitor's loop when a silent primary has a successor. */
+  @FunctionalInterface
+  interface FailoverListener {
+    void onPrimaryReplaced(int shard, int copyIndex);
+  }
+
   private final Topology topology;
   private final RouterSpec spec;
   private final EventLoop loop;
@@ -32,6 +39,7 @@ public final class ClusterMonitor {
   private final List<ShardHealth> shards;
   private final int[] copyIndexByNode;
   private final @Nullable SiteTracker tracker;
+  private final List<FailoverListener> failoverListeners = new CopyOnWriteArrayList<>();
   private long updateCount;
   private volatile List<ShardRoute> routes;
   private volatile long siteCut;
@@ -96,6 +104,10 @@ public final class ClusterMonitor {
     resolveDelayNanos = delayNanos;
   }
 
+  void addFailoverListener(FailoverListener listener) {
+    failoverListeners.add(listener);
+  }
+
   long getResolveDelayNanos() {
     return resolveDelayNanos;
   }
@@ -135,11 +147,24 @@ public final class ClusterMonitor {
     loop.schedule(UPDATE_INTERVAL_NANOS, this::updateRoutes);
     routes = computeRoutes();
     siteCut = computeSiteCut();
+    reportFailovers();
     if (tracker != null) {
       tracker.publish();
       if (updateCount++ % UPDATES_PER_BROADCAST == 0) {
         tracker.broadcastProgress(
             shards.stream().mapToLong(ShardHealth::getResolvedOnAnyCopy).min().orElseThrow());
+      }
+    }
+  }
+
+  private void reportFailovers() {
+    long now = loop.nanoTime();
+    for (int shard = 0; shard < shards.size(); shard++) {
+      int copyIndex = shards.get(shard).pollReplacedPrimary(getRoute(shard), now);
+      if (copyIndex >= 0) {
+        for (FailoverListener listener : failoverListeners) {
+          listener.onPrimaryReplaced(shard, copyIndex);
+        }
       }
     }
   }

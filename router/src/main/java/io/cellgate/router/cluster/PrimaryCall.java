@@ -26,6 +26,12 @@ final class PrimaryCall {
   /** How long a statement waits for an election. */
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(5);
 
+  /** A request that was pending for this long may have waited for a lock, not for an election. */
+  private static final long LONG_ATTEMPT_NANOS = SECONDS.toNanos(1);
+
+  /** The time that a failover gets after such a request. */
+  private static final long MIN_FAILOVER_NANOS = SECONDS.toNanos(3);
+
   static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(20);
 
   /** Larger requests wait for a full connection, whose overflow would end all its transactions. */
@@ -39,7 +45,8 @@ final class PrimaryCall {
   private final boolean commits;
   private final Function<@Nullable TransactionId, Request.Execute> createRequest;
   private final Consumer<Reply> callback;
-  private @Nullable Long firstFailureNanoTime;
+  private @Nullable Long deadlineNanoTime;
+  private boolean isDeadlineExtended;
 
   PrimaryCall(
       ClusterClient client,
@@ -74,12 +81,16 @@ final class PrimaryCall {
       waitForConnection();
       return;
     }
+    long sendNanoTime = client.getLoop().nanoTime();
     link.call(
         request,
         reply -> {
           if (!(reply instanceof Reply.Unavailable(boolean mayHaveEffect))) {
             callback.accept(reply);
-          } else if (mayHaveEffect && commitId != null) {
+            return;
+          }
+          extendDeadline(sendNanoTime);
+          if (mayHaveEffect && commitId != null) {
             new CommitDriver(
                     client,
                     commitId,
@@ -90,6 +101,18 @@ final class PrimaryCall {
             retryOrFail();
           }
         });
+  }
+
+  /** Extends it only once, because a request to a silent primary is also pending for long. */
+  private void extendDeadline(long sendNanoTime) {
+    long now = client.getLoop().nanoTime();
+    if (deadlineNanoTime != null
+        && !isDeadlineExtended
+        && now - sendNanoTime >= LONG_ATTEMPT_NANOS
+        && deadlineNanoTime - now < MIN_FAILOVER_NANOS) {
+      isDeadlineExtended = true;
+      deadlineNanoTime = now + MIN_FAILOVER_NANOS;
+    }
   }
 
   private static boolean isLarge(Request.Execute request) {
@@ -127,10 +150,10 @@ final class PrimaryCall {
 
   private void retryUntilTimeout(long delayNanos, ClusterError timeoutError, String cause) {
     long now = client.getLoop().nanoTime();
-    if (firstFailureNanoTime == null) {
-      firstFailureNanoTime = now;
+    if (deadlineNanoTime == null) {
+      deadlineNanoTime = now + TIMEOUT_NANOS;
     }
-    if (now - firstFailureNanoTime > TIMEOUT_NANOS) {
+    if (now - deadlineNanoTime > 0) {
       callback.accept(
           new Reply.Failed(
               timeoutError,

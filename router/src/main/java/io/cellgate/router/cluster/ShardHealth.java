@@ -29,6 +29,7 @@ final class ShardHealth {
     final boolean local;
     CopyReport report = CopyReport.DOWN;
     boolean reportedDown;
+    boolean isReportedPrimary;
     long reportNanoTime;
     long lastCurrentNanoTime;
     long primaryGraceEndNanoTime;
@@ -61,6 +62,7 @@ final class ShardHealth {
     }
     copy.report = report;
     copy.reportedDown = report.equals(CopyReport.DOWN);
+    copy.isReportedPrimary = report.primaryIndex() == copyIndex;
     copy.reportNanoTime = nanoTime;
     resolvedOnAnyCopy = Math.max(resolvedOnAnyCopy, report.resolvedPosition());
   }
@@ -110,6 +112,23 @@ final class ShardHealth {
     }
     return new ShardRoute(
         primaryIndex >= 0 && isDown(copies.get(primaryIndex), now) ? -1 : primaryIndex, ranked);
+  }
+
+  /**
+   * Returns the index of a copy that went silent as the primary and has a successor in {@code
+   * route}, or -1. Each such copy is returned once.
+   */
+  int pollReplacedPrimary(ShardRoute route, long now) {
+    for (int index = 0; index < copies.size() && route.primaryIndex() >= 0; index++) {
+      CopyState copy = copies.get(index);
+      if (copy.isReportedPrimary
+          && now - copy.reportNanoTime >= SILENT_AFTER_NANOS
+          && copy.report.term() < copies.get(route.primaryIndex()).report.term()) {
+        copy.isReportedPrimary = false;
+        return index;
+      }
+    }
+    return -1;
   }
 
   private static boolean isDown(CopyState copy, long now) {

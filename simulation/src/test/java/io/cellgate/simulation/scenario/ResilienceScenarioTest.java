@@ -87,7 +87,22 @@ class ResilienceScenarioTest extends Scenario {
             });
 
     assertThat(reads).allMatch(read -> read.isSuccessful() && getDurationMillis(read) <= 10);
-    assertThat(writes).allMatch(write -> write.isSuccessful() && getDurationMillis(write) <= 3000);
+    // Below the timeout of a connection to the silent primary.
+    assertThat(writes).allMatch(write -> write.isSuccessful() && getDurationMillis(write) < 1800);
+  }
+
+  @Test
+  void writeThatWaitedForALockSurvivesASecondFailover() {
+    getCopy(0, 0).crash();
+    runForMillis(200);
+    start("b", planTwoWrites(X, new Row(0, 1), SECONDS.toNanos(10)));
+    SessionRecord waiter = start("a", planWrite(X));
+    runForMillis(5500);
+    getCopy(0, 1).crash();
+    simulation.waitForSessions();
+
+    assertThat(waiter.getError()).isNull();
+    assertThat(getDurationMillis(waiter)).isGreaterThan(5500);
   }
 
   @Test
