@@ -8,7 +8,7 @@ import io.cellgate.core.runtime.Counters;
 import io.cellgate.mysql.MysqlConnection;
 import io.cellgate.mysql.ProtocolError;
 import io.cellgate.mysql.ServerSettings;
-import io.netty.bootstrap.ServerBootstrap;
+import io.cellgate.transport.netty.EventLoops;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelInitializer;
@@ -71,7 +71,7 @@ public final class SqlServer implements AutoCloseable {
       ChannelFactory<? extends ServerChannel> channelFactory,
       InetSocketAddress address) {
     Channel channel =
-        new ServerBootstrap()
+        EventLoops.createServerBootstrap()
             .group(group)
             .channelFactory(channelFactory)
             .option(ChannelOption.SO_REUSEADDR, true)

@@ -2,8 +2,11 @@ package io.cellgate.transport.netty;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -24,6 +27,8 @@ import java.util.function.Consumer;
 
 /** The event loop threads of a process: epoll on Linux, NIO elsewhere. */
 public final class EventLoops implements AutoCloseable {
+  private static final int MAX_ACCEPTS_PER_PASS = 128;
+
   private final EventLoopGroup group;
   private final ExecutorService blockingExecutor;
   private final List<NettyEventLoop> loops = new ArrayList<>();
@@ -52,6 +57,19 @@ public final class EventLoops implements AutoCloseable {
 
   public static Class<? extends ServerSocketChannel> getServerChannelType() {
     return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+  }
+
+  /**
+   * Netty's epoll transport by default accepts one connection per pass of its loop, which is a few
+   * dozen per second on a busy one.
+   */
+  public static ServerBootstrap createServerBootstrap() {
+    return new ServerBootstrap()
+        .option(
+            ChannelOption.RECVBUF_ALLOCATOR,
+            new ServerChannelRecvByteBufAllocator()
+                .respectMaybeMoreData(false)
+                .maxMessagesPerRead(MAX_ACCEPTS_PER_PASS));
   }
 
   public static Class<? extends SocketChannel> getChannelType() {

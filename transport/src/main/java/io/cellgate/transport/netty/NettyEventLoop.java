@@ -2,7 +2,6 @@ package io.cellgate.transport.netty;
 
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.runtime.EventLoop;
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -87,7 +86,7 @@ public final class NettyEventLoop implements EventLoop {
   /** Serves {@code address} on this loop and returns the bound port. Not callable from the loop. */
   public int bindServer(InetSocketAddress address, Consumer<Channel> acceptor) throws IOException {
     ChannelFuture result =
-        new ServerBootstrap()
+        EventLoops.createServerBootstrap()
             .group(executor)
             .channel(EventLoops.getServerChannelType())
             .childHandler(
