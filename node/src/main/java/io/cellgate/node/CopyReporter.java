@@ -3,26 +3,33 @@ package io.cellgate.node;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.node.service.NodeContext;
 import io.cellgate.node.state.ShardState;
 import io.cellgate.transport.Connection;
 import io.cellgate.transport.protocol.CopyReport;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Sends this copy's progress to the trackers that subscribe, and hears the cluster's from them. */
 final class CopyReporter {
-  private static final long MIN_INTERVAL_NANOS = MILLISECONDS.toNanos(15);
+  private static final long MIN_INTERVAL_NANOS = MILLISECONDS.toNanos(25);
 
-  /** A report is repeated this often without progress, as a sign of life. */
-  private static final long MAX_INTERVAL_NANOS = MILLISECONDS.toNanos(80);
+  /** Above the minimum by one batch interval, so that a busy copy reports without a timer. */
+  private static final long MAX_DELAY_NANOS = MILLISECONDS.toNanos(45);
+
+  /** Without progress, a report is repeated after this long to show that the copy is running. */
+  private static final long SILENCE_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
 
   private final NodeContext context;
   private final BooleanSupplier isReadable;
   private final List<Connection> trackers = new ArrayList<>();
   private long lastReportNanoTime;
-  private boolean scheduled;
+  private CopyReport lastReport = CopyReport.DOWN;
+  private @Nullable Cancellable delayedReport;
   private long resolvedEverywhere;
 
   CopyReporter(NodeContext context, BooleanSupplier isReadable) {
@@ -53,33 +60,27 @@ final class CopyReporter {
   }
 
   void reportProgress() {
-    if (scheduled) {
-      return;
+    long elapsedNanos = context.loop().nanoTime() - lastReportNanoTime;
+    if (elapsedNanos >= MIN_INTERVAL_NANOS) {
+      sendReport(false);
+    } else if (delayedReport == null) {
+      delayedReport =
+          context.loop().schedule(MAX_DELAY_NANOS - elapsedNanos, () -> sendReport(false));
     }
-    long delayNanos = lastReportNanoTime + MIN_INTERVAL_NANOS - context.loop().nanoTime();
-    if (delayNanos <= 0) {
-      sendReport();
-      return;
-    }
-    scheduled = true;
-    context
-        .loop()
-        .schedule(
-            delayNanos,
-            () -> {
-              scheduled = false;
-              sendReport();
-            });
   }
 
   void reportIfSilent() {
-    if (context.loop().nanoTime() - lastReportNanoTime >= MAX_INTERVAL_NANOS) {
-      sendReport();
+    if (context.loop().nanoTime() - lastReportNanoTime >= SILENCE_INTERVAL_NANOS) {
+      sendReport(true);
     }
   }
 
-  private void sendReport() {
+  private void sendReport(boolean toAllTrackers) {
     lastReportNanoTime = context.loop().nanoTime();
+    if (delayedReport != null) {
+      delayedReport.cancel();
+      delayedReport = null;
+    }
     ShardState state = context.state();
     CopyReport report =
         new CopyReport(
@@ -88,9 +89,20 @@ final class CopyReporter {
             context.log().getPrimaryIndex(),
             state.getClosedPosition(),
             state.getResolvedPosition());
+    boolean onlyProgress =
+        !toAllTrackers
+            && report.readable() == lastReport.readable()
+            && report.term() == lastReport.term()
+            && report.primaryIndex() == lastReport.primaryIndex();
+    lastReport = report;
+    // Every router hears both trackers, so they take turns at relaying progress.
+    Collections.rotate(trackers, 1);
     for (Connection tracker : trackers) {
       if (tracker.isWritable()) {
         tracker.send(writer -> report.writeTo(writer.writeLong(context.clock().getPosition())));
+        if (onlyProgress) {
+          return;
+        }
       }
     }
   }

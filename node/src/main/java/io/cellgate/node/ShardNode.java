@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.position.PositionClock;
+import io.cellgate.core.runtime.CoalescedTimer;
 import io.cellgate.core.runtime.Counters;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.shard.ShardProgram;
@@ -34,7 +35,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One copy of one shard: applies the log, and serves reads and transactions, on one event loop. */
 public final class ShardNode {
-  private static final long MAINTENANCE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+  private static final long MIN_MAINTENANCE_INTERVAL_NANOS = MILLISECONDS.toNanos(80);
+  private static final long MAX_MAINTENANCE_INTERVAL_NANOS = MILLISECONDS.toNanos(150);
   private static final long APPLY_SLICE_NANOS = MILLISECONDS.toNanos(2);
   private static final int MAX_ENTRIES_PER_SLICE = 1024;
   private static final long NOT_ELECTED = Long.MAX_VALUE;
@@ -52,6 +54,7 @@ public final class ShardNode {
   private final EngineWriter engineWriter;
   private final CopyReporter reporter;
   private final RequestMemory requestMemory;
+  private final CoalescedTimer maintenanceTimer;
   private @Nullable PrimaryTerm primary;
 
   /** The first entry of the term that this copy was elected for and has not started serving. */
@@ -91,7 +94,12 @@ public final class ShardNode {
     this.requestMemory = new RequestMemory(limits.historyBytes());
     network.listen(Service.SHARD, RequestHandler::new);
     network.listen(Service.TRACKING, reporter::accept);
-    loop.schedule(MAINTENANCE_INTERVAL_NANOS, this::runMaintenance);
+    this.maintenanceTimer =
+        new CoalescedTimer(
+            loop,
+            MIN_MAINTENANCE_INTERVAL_NANOS,
+            MAX_MAINTENANCE_INTERVAL_NANOS,
+            this::runMaintenance);
   }
 
   public NodeStatus getStatus() {
@@ -176,6 +184,7 @@ public final class ShardNode {
       reads.onProgress();
       reporter.reportProgress();
     }
+    maintenanceTimer.runIfDue();
   }
 
   private boolean applyNextEntry() {
@@ -212,7 +221,7 @@ public final class ShardNode {
   }
 
   private void runMaintenance() {
-    loop.schedule(MAINTENANCE_INTERVAL_NANOS, this::runMaintenance);
+
     if (!transfer.isInstalling()) {
       engineWriter.evictHistory(primary);
       engineWriter.flushIfDue();
@@ -308,6 +317,11 @@ public final class ShardNode {
       if (primary != null) {
         primary.onConnectionClosed(connection);
       }
+    }
+
+    @Override
+    public boolean isIdle() {
+      return primary == null || !primary.hasOpenTransaction(connection);
     }
   }
 }

@@ -30,6 +30,9 @@ public final class RaftLog implements ReplicatedLog {
   /** Polls are at most this far apart, so that a longer gap shows a stall of this process. */
   private static final long MAX_POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
 
+  /** A timer that would fire more than this before its deadline is moved, to save its wake-up. */
+  private static final long MAX_TIMER_LEAD_NANOS = MILLISECONDS.toNanos(50);
+
   private final ReplicationEnvironment environment;
   private final ReplicationOptions options;
   private final EventLoop loop;
@@ -145,7 +148,7 @@ public final class RaftLog implements ReplicatedLog {
     if (!consensus.isHoldingBatch()) {
       writer.flush();
     }
-    if (deadline < timerDeadline) {
+    if (deadline < timerDeadline || deadline - MAX_TIMER_LEAD_NANOS > timerDeadline) {
       timer.cancel();
       timerDeadline = deadline;
       timer = loop.schedule(Math.max(0, deadline - loop.nanoTime()), this::onTimer);

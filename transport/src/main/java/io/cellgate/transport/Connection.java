@@ -9,6 +9,10 @@ import io.cellgate.core.codec.ByteReader;
  */
 public interface Connection {
   long SILENCE_TIMEOUT_NANOS = 2_000_000_000L;
+
+  /** Replaces {@link #SILENCE_TIMEOUT_NANOS} at an end while {@link Handler#isIdle} holds there. */
+  long IDLE_SILENCE_TIMEOUT_NANOS = 12_000_000_000L;
+
   int MAX_MESSAGE_BYTES = 128 << 20;
 
   String getPeerId();
@@ -32,5 +36,10 @@ public interface Connection {
 
     /** Runs exactly once, whichever end closed. No message follows. */
     void onClose();
+
+    /** Returns whether nothing at this end waits for the peer, so that keepalives may be rare. */
+    default boolean isIdle() {
+      return false;
+    }
   }
 }

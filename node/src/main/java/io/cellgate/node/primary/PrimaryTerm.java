@@ -141,6 +141,11 @@ public final class PrimaryTerm {
     commits.onApplied();
   }
 
+  public boolean hasOpenTransaction(Connection connection) {
+    return transactions.values().stream()
+        .anyMatch(transaction -> transaction.connection.equals(connection));
+  }
+
   public void onConnectionClosed(Connection connection) {
     abortAll(
         transaction -> transaction.connection.equals(connection), new Reply.Unavailable(false));

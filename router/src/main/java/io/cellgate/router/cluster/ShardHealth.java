@@ -12,7 +12,7 @@ import java.util.List;
 
 /** Turns the reports of one shard's copies into its route and its limit on the site cut. */
 final class ShardHealth {
-  /** Nodes report at least every 180 ms. */
+  /** Nodes report at least every 200 ms, and to each tracker at least every 300 ms. */
   private static final long SILENT_AFTER_NANOS = MILLISECONDS.toNanos(400);
 
   private static final long LAG_THRESHOLD_NANOS = MILLISECONDS.toNanos(150);

@@ -31,6 +31,7 @@ final class SimulatedConnection implements Connection {
   private boolean closed;
   private long lastArrivalTime;
   private long lastHeardTime;
+  private long lastIdleTime;
   private long bytesInFlight;
 
   private SimulatedConnection(
@@ -45,6 +46,7 @@ final class SimulatedConnection implements Connection {
     this.localMachine = local;
     this.remoteMachine = remote;
     this.lastHeardTime = scheduler.getTime();
+    this.lastIdleTime = lastHeardTime;
     this.peer =
         peer != null ? peer : new SimulatedConnection(network, remote, local, service, this);
     network.register(this);
@@ -138,7 +140,11 @@ final class SimulatedConnection implements Connection {
         lastHeardTime = scheduler.getTime();
       }
     }
-    if (scheduler.getTime() - lastHeardTime >= SILENCE_TIMEOUT_NANOS) {
+    if (handler != null && handler.isIdle()) {
+      lastIdleTime = scheduler.getTime();
+    }
+    if (scheduler.getTime() - Math.max(lastHeardTime, lastIdleTime) >= SILENCE_TIMEOUT_NANOS
+        || scheduler.getTime() - lastHeardTime >= IDLE_SILENCE_TIMEOUT_NANOS) {
       lastHeardTime = scheduler.getTime();
       reset();
     }

@@ -8,12 +8,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Splits a byte stream into frames: a big-endian 32-bit payload length, then the payload. The
- * length {@link #KEEPALIVE} has no payload. Whole frames are read in place; only a frame that spans
- * reads is copied.
+ * lengths {@link #KEEPALIVE} and {@link #IDLE_KEEPALIVE} have no payload. Whole frames are read in
+ * place; only a frame that spans reads is copied.
  */
 final class FrameDecoder {
   static final int HEADER_BYTES = Integer.BYTES;
   static final int KEEPALIVE = -1;
+  static final int IDLE_KEEPALIVE = -2;
 
   /** The consumer of frames. */
   interface Receiver {
@@ -21,6 +22,8 @@ final class FrameDecoder {
     int getMaxFrameBytes();
 
     void onFrame(ByteReader payload);
+
+    void onKeepalive(boolean isPeerIdle);
 
     void onInvalidLength(int length);
   }
@@ -42,7 +45,9 @@ final class FrameDecoder {
     int frameOffset = 0;
     while (input.getRemaining() >= HEADER_BYTES) {
       int payloadLength = input.readInt();
-      if (payloadLength != KEEPALIVE) {
+      if (payloadLength == KEEPALIVE || payloadLength == IDLE_KEEPALIVE) {
+        receiver.onKeepalive(payloadLength == IDLE_KEEPALIVE);
+      } else {
         if (payloadLength < 0 || payloadLength > receiver.getMaxFrameBytes()) {
           receiver.onInvalidLength(payloadLength);
           return;

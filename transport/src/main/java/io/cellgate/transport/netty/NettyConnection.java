@@ -1,7 +1,6 @@
 package io.cellgate.transport.netty;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
@@ -19,14 +18,9 @@ import org.jspecify.annotations.Nullable;
 /** Framing, batching, keepalives and limits of one connection. Subclasses run the handshake. */
 abstract sealed class NettyConnection extends ChannelInboundHandlerAdapter
     implements Connection, FrameDecoder.Receiver permits ClientConnection, ServerConnection {
-  /** Timeouts count ticks, so a pause of this process, however long, counts as one tick. */
-  static final long TICK_NANOS = MILLISECONDS.toNanos(250);
-
   static final int WRITABLE_LIMIT_BYTES = 1 << 20;
 
-  private static final long SILENCE_TIMEOUT_TICKS = SILENCE_TIMEOUT_NANOS / TICK_NANOS;
-  private static final long HANDSHAKE_TIMEOUT_TICKS = 4 * SILENCE_TIMEOUT_TICKS;
-  private static final int KEEPALIVE_TICKS = 3;
+  private static final long HANDSHAKE_TIMEOUT_NANOS = 4 * SILENCE_TIMEOUT_NANOS;
   private static final int MAX_QUEUED_BYTES = MAX_MESSAGE_BYTES + (32 << 20);
   private static final int RETAINED_BUFFER_BYTES = 8 << 10;
 
@@ -34,6 +28,7 @@ abstract sealed class NettyConnection extends ChannelInboundHandlerAdapter
   final Handshake handshake;
 
   private final FrameDecoder decoder = new FrameDecoder(this);
+  private final Liveness liveness = new Liveness();
   private ByteWriter outbound = new ByteWriter();
   private @Nullable Channel channel;
   private @Nullable InjectedLink link;
@@ -41,9 +36,7 @@ abstract sealed class NettyConnection extends ChannelInboundHandlerAdapter
   private boolean authenticated;
   private boolean closed;
   private boolean flushPending;
-  private int handshakeTicks;
-  private int ticksSinceReceive;
-  private int ticksSinceSend;
+  private long handshakeNanos;
 
   NettyConnection(NettyNetwork network, @Nullable Handler handler) {
     this.network = network;
@@ -60,6 +53,7 @@ abstract sealed class NettyConnection extends ChannelInboundHandlerAdapter
       return;
     }
     int payloadLength = FrameDecoder.writeFrame(message, outbound);
+    liveness.recordSend(false);
     if (payloadLength > MAX_MESSAGE_BYTES || outbound.getSize() > MAX_QUEUED_BYTES) {
       abort("a message of " + payloadLength + " bytes exceeds the message or queue limit");
     } else {
@@ -170,25 +164,30 @@ abstract sealed class NettyConnection extends ChannelInboundHandlerAdapter
     }
   }
 
-  final void onTick() {
+  final void onTick(long elapsedNanos) {
     // A TLS handshake delivers no bytes here, and abandoning a slow one only repeats its cost.
     boolean isInTlsHandshake =
         !authenticated
             && channel != null
             && channel.isActive()
             && network.getMembership().tls() != null;
-    if (!isInTlsHandshake && ++ticksSinceReceive > SILENCE_TIMEOUT_TICKS) {
-      abort("the peer was silent for " + SILENCE_TIMEOUT_NANOS / 1_000_000 + " ms");
+    liveness.addElapsed(isInTlsHandshake ? 0 : elapsedNanos);
+    if (liveness.isPeerSilent()) {
+      abort("the peer was silent for " + liveness.getTimeoutNanos() / 1_000_000 + " ms");
     } else if (!authenticated) {
-      if (++handshakeTicks > HANDSHAKE_TIMEOUT_TICKS) {
+      handshakeNanos += elapsedNanos;
+      if (handshakeNanos > HANDSHAKE_TIMEOUT_NANOS) {
         abort("the handshake timed out");
       }
     } else if (outbound.getSize() == 0) {
       if (outbound.getBuffer().length > RETAINED_BUFFER_BYTES) {
         outbound = new ByteWriter(RETAINED_BUFFER_BYTES);
       }
-      if (++ticksSinceSend >= KEEPALIVE_TICKS) {
-        outbound.writeInt(FrameDecoder.KEEPALIVE);
+      Handler established = requireNonNull(handler);
+      if (liveness.isKeepaliveDue(established::isIdle)) {
+        boolean isIdle = established.isIdle();
+        outbound.writeInt(isIdle ? FrameDecoder.IDLE_KEEPALIVE : FrameDecoder.KEEPALIVE);
+        liveness.recordSend(isIdle);
         requestFlush();
       }
     }
@@ -205,6 +204,7 @@ abstract sealed class NettyConnection extends ChannelInboundHandlerAdapter
       return;
     }
     if (authenticated) {
+      liveness.recordReceive(false);
       requireNonNull(handler).onMessage(payload);
       return;
     }
@@ -215,6 +215,11 @@ abstract sealed class NettyConnection extends ChannelInboundHandlerAdapter
     } catch (IndexOutOfBoundsException _) {
       abort("its handshake is malformed");
     }
+  }
+
+  @Override
+  public final void onKeepalive(boolean isPeerIdle) {
+    liveness.recordReceive(isPeerIdle);
   }
 
   @Override
@@ -272,7 +277,7 @@ abstract sealed class NettyConnection extends ChannelInboundHandlerAdapter
   }
 
   private void receiveBytes(byte[] bytes, int length) {
-    ticksSinceReceive = 0;
+    liveness.recordReceive(false);
     try {
       decoder.decode(bytes, length);
     } catch (Throwable error) {
@@ -292,6 +297,5 @@ abstract sealed class NettyConnection extends ChannelInboundHandlerAdapter
     ByteBuf buffer = target.alloc().ioBuffer(frames.getSize());
     buffer.writeBytes(frames.getBuffer(), 0, frames.getSize());
     var _ = target.writeAndFlush(buffer, target.voidPromise());
-    ticksSinceSend = 0;
   }
 }

@@ -1,7 +1,9 @@
 package io.cellgate.transport.netty;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.cellgate.core.runtime.CoalescedTimer;
 import io.cellgate.transport.Connection;
 import io.cellgate.transport.Network;
 import io.cellgate.transport.Service;
@@ -36,7 +38,13 @@ public final class NettyNetwork implements Network {
   private static final int READ_BUFFER_BYTES = 64 << 10;
   private static final long FAILURE_LOG_INTERVAL_NANOS = SECONDS.toNanos(1);
 
+  private static final long MIN_TICK_NANOS = MILLISECONDS.toNanos(180);
+
+  /** Timeouts add up ticks, so a pause of this process, however long, counts as at most this. */
+  private static final long MAX_TICK_NANOS = MILLISECONDS.toNanos(250);
+
   private final NettyEventLoop loop;
+  private final CoalescedTimer tickTimer;
   private final Membership membership;
   private final Map<Service, Function<Connection, Connection.Handler>> acceptors =
       new EnumMap<>(Service.class);
@@ -46,12 +54,14 @@ public final class NettyNetwork implements Network {
   private final byte[] readBuffer = new byte[READ_BUFFER_BYTES];
   private BiConsumer<String, String> failureListener = this::logFailure;
   private long nextFailureLogNanoTime;
+  private long lastTickNanoTime;
 
   public NettyNetwork(NettyEventLoop loop, Membership membership) {
     this.loop = loop;
     this.membership = membership;
     this.nextFailureLogNanoTime = loop.nanoTime();
-    loop.schedule(NettyConnection.TICK_NANOS, this::runTick);
+    this.lastTickNanoTime = loop.nanoTime();
+    this.tickTimer = new CoalescedTimer(loop, MIN_TICK_NANOS, MAX_TICK_NANOS, this::runTick);
   }
 
   /** Accepts connections at {@code address} and returns its port. Not callable from the loop. */
@@ -119,6 +129,7 @@ public final class NettyNetwork implements Network {
   }
 
   private void flushConnections() {
+    tickTimer.runIfDue();
     while (!unflushedConnections.isEmpty()) {
       unflushedConnections.remove().flush();
     }
@@ -142,8 +153,10 @@ public final class NettyNetwork implements Network {
   }
 
   private void runTick() {
-    List.copyOf(connections).forEach(NettyConnection::onTick);
-    loop.schedule(NettyConnection.TICK_NANOS, this::runTick);
+    long now = loop.nanoTime();
+    long elapsedNanos = Math.min(now - lastTickNanoTime, MAX_TICK_NANOS);
+    lastTickNanoTime = now;
+    List.copyOf(connections).forEach(connection -> connection.onTick(elapsedNanos));
   }
 
   private void logFailure(String peerId, String reason) {

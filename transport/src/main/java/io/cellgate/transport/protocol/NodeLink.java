@@ -131,6 +131,11 @@ public final class NodeLink implements Connection.Handler {
     unanswered.forEach(callback -> callback.accept(new Reply.Unavailable(true)));
   }
 
+  @Override
+  public boolean isIdle() {
+    return callbacks.isEmpty();
+  }
+
   private boolean ensureConnected() {
     if (connection == null && !isBackingOff()) {
       connection = network.connect(nodeId, Service.SHARD, this);

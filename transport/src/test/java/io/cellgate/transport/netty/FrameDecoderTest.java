@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 
 class FrameDecoderTest implements FrameDecoder.Receiver {
   private final List<byte[]> frames = new ArrayList<>();
+  private int idleKeepaliveCount;
   private final List<Integer> invalidLengths = new ArrayList<>();
 
   @Property(tries = 300, seed = "1")
@@ -21,10 +22,11 @@ class FrameDecoderTest implements FrameDecoder.Receiver {
       @ForAll @Size(max = 20) List<byte[]> payloads,
       @ForAll @IntRange(min = 1, max = 700) int readLength) {
     frames.clear();
+    idleKeepaliveCount = 0;
     ByteWriter stream = new ByteWriter();
     for (byte[] payload : payloads) {
       FrameDecoder.writeFrame(writer -> writer.writeRaw(payload), stream);
-      stream.writeInt(FrameDecoder.KEEPALIVE);
+      stream.writeInt(FrameDecoder.KEEPALIVE).writeInt(FrameDecoder.IDLE_KEEPALIVE);
     }
     FrameDecoder decoder = new FrameDecoder(this);
     ByteReader input = new ByteReader(stream.toByteArray());
@@ -33,6 +35,7 @@ class FrameDecoderTest implements FrameDecoder.Receiver {
       decoder.decode(bytes, bytes.length);
     }
     assertThat(frames).containsExactlyElementsOf(payloads);
+    assertThat(idleKeepaliveCount).isEqualTo(payloads.size());
   }
 
   @Test
@@ -49,6 +52,11 @@ class FrameDecoderTest implements FrameDecoder.Receiver {
   @Override
   public void onFrame(ByteReader payload) {
     frames.add(payload.readRaw(payload.getRemaining()));
+  }
+
+  @Override
+  public void onKeepalive(boolean isPeerIdle) {
+    idleKeepaliveCount += isPeerIdle ? 1 : 0;
   }
 
   @Override

@@ -1,0 +1,57 @@
+package io.cellgate.transport.netty;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.cellgate.transport.Connection;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Decides when one end of a connection owes a keepalive, and when its peer has been silent for too
+ * long. An end whose last frame was an idle keepalive needs few keepalives in return; any other
+ * frame withdraws that declaration. Time advances only through {@link #addElapsed}.
+ */
+final class Liveness {
+  private static final long KEEPALIVE_INTERVAL_NANOS = MILLISECONDS.toNanos(700);
+  private static final long IDLE_KEEPALIVE_INTERVAL_NANOS =
+      Connection.IDLE_SILENCE_TIMEOUT_NANOS - Connection.SILENCE_TIMEOUT_NANOS;
+
+  private long nanosSinceReceive;
+  private long nanosSinceSend;
+  private boolean declaredIdle;
+  private boolean peerDeclaredIdle;
+
+  void addElapsed(long elapsedNanos) {
+    nanosSinceReceive += elapsedNanos;
+    nanosSinceSend += elapsedNanos;
+  }
+
+  /** Records received bytes, which {@code isIdleKeepalive} if they complete such a frame. */
+  void recordReceive(boolean isIdleKeepalive) {
+    nanosSinceReceive = 0;
+    peerDeclaredIdle = isIdleKeepalive;
+  }
+
+  void recordSend(boolean isIdleKeepalive) {
+    if (declaredIdle && !isIdleKeepalive) {
+      // The peer was permitted to be silent until now.
+      nanosSinceReceive = 0;
+    }
+    declaredIdle = isIdleKeepalive;
+    nanosSinceSend = 0;
+  }
+
+  long getTimeoutNanos() {
+    return declaredIdle ? Connection.IDLE_SILENCE_TIMEOUT_NANOS : Connection.SILENCE_TIMEOUT_NANOS;
+  }
+
+  boolean isPeerSilent() {
+    return nanosSinceReceive > getTimeoutNanos();
+  }
+
+  boolean isKeepaliveDue(BooleanSupplier isIdle) {
+    return nanosSinceSend >= KEEPALIVE_INTERVAL_NANOS
+        && (!peerDeclaredIdle
+            || nanosSinceSend >= IDLE_KEEPALIVE_INTERVAL_NANOS
+            || declaredIdle != isIdle.getAsBoolean());
+  }
+}
