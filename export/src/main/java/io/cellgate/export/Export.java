@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.position.PositionToken;
-import io.cellgate.core.topology.NodeSpec;
 import io.cellgate.core.topology.Topology;
 import io.cellgate.export.cut.CutFreezer;
 import io.cellgate.export.cut.CutLostException;
@@ -37,7 +36,10 @@ import org.jspecify.annotations.Nullable;
 public final class Export {
   private static final Duration JOB_POLL_INTERVAL = Duration.ofMillis(200);
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
-  private static final Duration MAX_RENEWAL_INTERVAL = Duration.ofSeconds(10);
+
+  /** A holder that has restarted replaces no lost holder until its next renewal. */
+  private static final Duration MAX_RENEWAL_INTERVAL = Duration.ofSeconds(1);
+
   private static final long MAX_BUFFER_BYTES = 64 << 20;
 
   private final NodeClient client;
@@ -91,7 +93,7 @@ public final class Export {
       manifest = exportUnderLease(job);
     }
     if (manifest != null) {
-      client.releaseCut(cut.getAllHolders(topology), cut.frozenId());
+      client.releaseCut(cut.frozenId());
     }
     return Optional.ofNullable(manifest);
   }
@@ -144,7 +146,7 @@ public final class Export {
       directory.writeJob(job);
       return job;
     } catch (IOException | RuntimeException e) {
-      client.releaseCut(cut.getAllHolders(topology), cut.frozenId());
+      client.releaseCut(cut.frozenId());
       throw e;
     }
   }
@@ -173,19 +175,18 @@ public final class Export {
 
   private @Nullable Manifest exportUnderLease(ExportJob job)
       throws IOException, InterruptedException {
-    List<NodeSpec> holders = job.cut().getAllHolders(topology);
     long frozenId = job.cut().frozenId();
     progress.printf(
         "Exporting at %s, frozen on %s copies as cut %s.%n",
         PositionToken.encode(job.clusterId(), job.cut().position()),
-        holders.size(),
+        job.cut().countOriginalHolders(),
         HexFormat.of().toHexDigits(frozenId));
     progress.flush();
     // Two threads, so that a slow progress report cannot delay a renewal.
     try (ScheduledExecutorService timer = Executors.newScheduledThreadPool(2)) {
       var _ =
           timer.scheduleWithFixedDelay(
-              () -> client.renewLease(holders, frozenId, options.lease()),
+              () -> client.renewLease(frozenId, options.lease()),
               0,
               Math.min(options.lease().toMillis() / 4, MAX_RENEWAL_INTERVAL.toMillis()),
               MILLISECONDS);
@@ -193,7 +194,7 @@ public final class Export {
       exportShards(job, plans, timer);
       return writeManifestIfComplete(job, plans);
     } catch (CutLostException e) {
-      client.releaseCut(holders, frozenId);
+      client.releaseCut(frozenId);
       Manifest manifest = directory.findManifest();
       if (manifest != null) {
         // Another worker completed the export, and released the cut.

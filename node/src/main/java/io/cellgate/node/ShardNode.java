@@ -48,7 +48,6 @@ public final class ShardNode {
   private final StateTransfer transfer;
   private final ReplicatedLog log;
   private final NodeContext context;
-  private final FrozenCuts frozenCuts;
   private final ReadService reads;
   private final FrozenReads frozenReads;
   private final EngineWriter engineWriter;
@@ -86,9 +85,11 @@ public final class ShardNode {
     this.context =
         new NodeContext(
             spec, loop, clock, log, state, new ProgramRunner(decoder), limits, counters);
-    this.frozenCuts = new FrozenCuts(context, engine);
+    FrozenCuts frozenCuts = new FrozenCuts(context, engine);
     this.reads = new ReadService(context, frozenCuts);
-    this.frozenReads = new FrozenReads(context, frozenCuts, reads);
+    this.frozenReads =
+        new FrozenReads(
+            context, frozenCuts, reads, engine, topology.getCopies(spec.shard()), network);
     this.engineWriter = new EngineWriter(context, engine, frozenCuts::getEvictionLimit);
     this.reporter = new CopyReporter(context, () -> !draining && reads.isReadable());
     this.requestMemory = new RequestMemory(limits.historyBytes());
@@ -127,7 +128,7 @@ public final class ShardNode {
         reads.getWaitingCount(),
         primary == null ? 0 : primary.getOpenTransactionCount(),
         primary == null ? 0 : primary.getLockCount(),
-        frozenCuts.getStatuses(),
+        frozenReads.getStatuses(),
         inDoubt,
         log.getStatus());
   }
@@ -236,7 +237,7 @@ public final class ShardNode {
       primary.runMaintenance(reporter.getResolvedEverywhere());
     }
     reads.expire();
-    frozenCuts.runMaintenance();
+    frozenReads.runMaintenance(primary != null);
     reporter.reportIfSilent();
   }
 

@@ -7,11 +7,15 @@ import io.cellgate.simulation.cluster.ClusterConfig;
 import io.cellgate.simulation.cluster.Liveness;
 import io.cellgate.simulation.cluster.Member;
 import io.cellgate.simulation.cluster.SimulatedCluster;
+import io.cellgate.simulation.cluster.SimulatedExport;
+import io.cellgate.simulation.cluster.SimulatedNode;
 import io.cellgate.simulation.fault.FaultInjector;
 import io.cellgate.simulation.runtime.Scheduler;
 import io.cellgate.simulation.workload.Gateway;
 import io.cellgate.simulation.workload.SessionRecord;
 import io.cellgate.simulation.workload.Workload;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -40,12 +44,14 @@ public final class SeedRun {
       @Nullable Throwable failure) {}
 
   private final SplittableRandom random;
+  private final SplittableRandom exportRandom;
   private final Scheduler scheduler;
   private final Simulation simulation;
   private final int sessionsPerSecond;
 
   private SeedRun(long seed, int shardCount, @Nullable Consumer<String> traceOutput) {
     random = new SplittableRandom(seed);
+    exportRandom = new SplittableRandom(~seed);
     scheduler = new Scheduler(traceOutput);
     int drawnShardCount = SHARD_COUNTS[random.nextInt(SHARD_COUNTS.length)];
     ClusterConfig config =
@@ -86,6 +92,7 @@ public final class SeedRun {
     Workload workload = simulation.startWorkload(sessionsPerSecond);
     FaultInjector faults = new FaultInjector(simulation.getCluster(), scheduler, random.split());
     faults.start();
+    SimulatedExport export = startExport();
     // A few runs outlast the lease of a frozen cut and the longest pinned history.
     scheduler.runFor(SECONDS.toNanos(random.nextInt(100) == 0 ? 70 : random.nextLong(4, 18)));
     faults.stop();
@@ -93,6 +100,27 @@ public final class SeedRun {
     scheduler.runFor(random.nextLong(SECONDS.toNanos(2)));
     workload.stop();
     simulation.checkRecoveredCluster();
+    if (export != null) {
+      simulation.waitUntilSolved(export::findMissingHolder);
+      export.releaseCut();
+      simulation.waitUntilSolved(export::findRemainingCopy);
+      simulation.waitUntilIdle();
+    }
+  }
+
+  /** In a third of the runs, freezes a cut on too few copies while the faults go on. */
+  private @Nullable SimulatedExport startExport() {
+    if (exportRandom.nextInt(3) != 0) {
+      return null;
+    }
+    SimulatedCluster cluster = simulation.getCluster();
+    int shard = exportRandom.nextInt(cluster.getConfig().shardCount());
+    SimulatedExport export = new SimulatedExport(cluster, scheduler, exportRandom, shard);
+    List<SimulatedNode> copies = new ArrayList<>(cluster.getCopies(shard));
+    Collections.shuffle(copies, exportRandom);
+    scheduler.schedule(
+        exportRandom.nextLong(SECONDS.toNanos(4)), () -> export.start(copies.subList(0, 2)));
+    return export;
   }
 
   /** Loses a site for good: the other two must accept writes in time and hold all saved ones. */

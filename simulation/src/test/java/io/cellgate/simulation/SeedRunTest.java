@@ -37,6 +37,7 @@ final class SeedRunTest {
             "replication_primary_transfers_total",
             "node_outcome_horizons_total",
             "node_fences_total",
+            "node_cuts_received_total",
             "router_reads_cached_total",
             "node_recovered_transactions_total",
             "router_unknown_outcomes_total");

@@ -8,8 +8,10 @@ import java.util.List;
  * complete. It shares unchanged files with the engine. Every method can block.
  */
 public interface Checkpoint extends Engine.Snapshot {
-  /** Applies {@code writes} and durably stores {@code description}. Nothing changes afterwards. */
-  void complete(List<Write> writes, byte[] description);
+  void addWrites(List<Write> writes);
+
+  /** Durably stores the writes and {@code description}. Nothing changes afterwards. */
+  void complete(byte[] description);
 
   byte[] getDescription();
 

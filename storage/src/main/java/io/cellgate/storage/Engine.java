@@ -33,6 +33,9 @@ public interface Engine extends KeyValueReader, AutoCloseable {
    */
   Checkpoint createCheckpoint();
 
+  /** Returns an incomplete checkpoint with no keys, for writes in ascending order. It blocks. */
+  Checkpoint createEmptyCheckpoint();
+
   /** Returns the complete checkpoints that earlier processes left. The caller owns them. */
   List<Checkpoint> getStoredCheckpoints();
 

@@ -16,8 +16,12 @@ public class MemoryCheckpoint implements Checkpoint {
   }
 
   @Override
-  public void complete(List<Write> writes, byte[] newDescription) {
+  public void addWrites(List<Write> writes) {
     state.tryWrite(writes, List.of());
+  }
+
+  @Override
+  public void complete(byte[] newDescription) {
     description = newDescription;
   }
 

@@ -57,6 +57,11 @@ public final class MemoryEngine implements Engine {
   }
 
   @Override
+  public Checkpoint createEmptyCheckpoint() {
+    return new MemoryCheckpoint(new MemoryEngine());
+  }
+
+  @Override
   public List<Checkpoint> getStoredCheckpoints() {
     return List.of();
   }

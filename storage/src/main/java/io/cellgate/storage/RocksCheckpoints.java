@@ -14,17 +14,20 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Cache;
 import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The checkpoints of a {@link RocksEngine}. Each is a RocksDB directory of hard links that is never
- * compacted. Its description file is written last, and marks it as complete.
+ * The checkpoints of a {@link RocksEngine}. Each is a RocksDB directory of hard links, or of
+ * received keys, whose files are never rewritten. Its description file is written last, and marks
+ * it as complete.
  */
 final class RocksCheckpoints implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RocksCheckpoints.class);
@@ -35,6 +38,9 @@ final class RocksCheckpoints implements AutoCloseable {
 
   /** Each open table holds a descriptor and its top-level index. */
   private static final int MAX_OPEN_FILES = 32;
+
+  /** The write buffer of an empty checkpoint, which sets the size and number of its files. */
+  private static final long WRITE_BUFFER_BYTES = 16 << 20;
 
   private final Path root;
   private final Executor disposalExecutor;
@@ -53,11 +59,35 @@ final class RocksCheckpoints implements AutoCloseable {
   }
 
   Checkpoint create(RocksDatabase source) {
+    return createDirectory(path -> {
+      source.linkFiles(path);
+      return new RocksCheckpoint(path, new byte[0], createOptions());
+    });
+  }
+
+  /** Compaction only moves its disjoint files out of level 0, where a scan would open them all. */
+  Checkpoint createEmpty() {
+    return createDirectory(path ->
+        new RocksCheckpoint(
+            path,
+            new byte[0],
+            createOptions()
+                .setCreateIfMissing(true)
+                .setDisableAutoCompactions(false)
+                .setWriteBufferSize(WRITE_BUFFER_BYTES)));
+  }
+
+  private Options createOptions() {
+    return RocksOptions.create(cache, CACHE_BYTES)
+        .setDisableAutoCompactions(true)
+        .setMaxOpenFiles(MAX_OPEN_FILES);
+  }
+
+  private Checkpoint createDirectory(Function<Path, Checkpoint> createCheckpoint) {
     Path path = root.resolve(UUID.randomUUID().toString());
     try {
       Files.createDirectories(root);
-      source.linkFiles(path);
-      return new RocksCheckpoint(path, new byte[0]);
+      return createCheckpoint.apply(path);
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot create " + root, e);
     } catch (RuntimeException e) {
@@ -73,7 +103,9 @@ final class RocksCheckpoints implements AutoCloseable {
     }
     for (Path path : listFiles(root)) {
       try {
-        var _ = new RocksCheckpoint(path, Files.readAllBytes(path.resolve(DESCRIPTION_FILE)));
+        var _ =
+            new RocksCheckpoint(
+                path, Files.readAllBytes(path.resolve(DESCRIPTION_FILE)), createOptions());
       } catch (IOException | UncheckedIOException | EngineCorruptedException e) {
         LOGGER.warn(
             "Deleting the checkpoint {}, which is incomplete or damaged: {}", path, e.toString());
@@ -108,23 +140,20 @@ final class RocksCheckpoints implements AutoCloseable {
     private final RocksDatabase database;
     private volatile byte[] description;
 
-    RocksCheckpoint(Path path, byte[] description) {
+    RocksCheckpoint(Path path, byte[] description, Options options) {
       this.path = path;
       this.description = description;
-      this.database =
-          new RocksDatabase(
-              path,
-              RocksOptions.create(cache, CACHE_BYTES)
-                  .setDisableAutoCompactions(true)
-                  .setMaxOpenFiles(MAX_OPEN_FILES),
-              disposalExecutor,
-              handles);
+      this.database = new RocksDatabase(path, options, disposalExecutor, handles);
       openCheckpoints.add(this);
     }
 
     @Override
-    public void complete(List<Write> writes, byte[] newDescription) {
+    public void addWrites(List<Write> writes) {
       database.writeBlocking(writes);
+    }
+
+    @Override
+    public void complete(byte[] newDescription) {
       database.flush();
       try {
         EngineDirectory.writeAtomically(path.resolve(DESCRIPTION_FILE), newDescription);

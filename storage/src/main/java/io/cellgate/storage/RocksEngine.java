@@ -154,6 +154,11 @@ public final class RocksEngine implements Engine {
     }
   }
 
+  @Override
+  public Checkpoint createEmptyCheckpoint() {
+    return checkpoints.createEmpty();
+  }
+
   private synchronized RocksDatabase retainActive() {
     RocksDatabase database = getActive();
     database.retain();

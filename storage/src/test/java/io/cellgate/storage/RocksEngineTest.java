@@ -76,7 +76,9 @@ final class RocksEngineTest extends EngineContract {
   void completeCheckpointSurvivesAReopenAndAnIncompleteOneDoesNot() {
     put("a", "1");
     put("b", "2");
-    engine.createCheckpoint().complete(List.of(new Write(encode("a"), null)), encode("kept"));
+    Checkpoint created = engine.createCheckpoint();
+    created.addWrites(List.of(new Write(encode("a"), null)));
+    created.complete(encode("kept"));
     var _ = engine.createCheckpoint();
     put("b", "3");
     engine.flush();
@@ -91,6 +93,26 @@ final class RocksEngineTest extends EngineContract {
     checkpoint.close();
     engine.close();
     assertThat(root.resolve("checkpoints")).isEmptyDirectory();
+  }
+
+  @Test
+  void checkpointBuiltFromChunksEqualsItsSourceAfterAReopen() {
+    for (int index = 0; index < 100; index++) {
+      put("key" + index, "value" + index);
+    }
+    List<String> expected = readAll(engine);
+    Checkpoint copy = engine.createEmptyCheckpoint();
+    for (StateChunk chunk = StateChunk.readChunk(engine, ALL_KEYS, 64);
+        chunk.bytes().length > 0;
+        chunk = StateChunk.readChunk(engine, new KeyRange(chunk.nextKey(), ALL_KEYS.end()), 64)) {
+      copy.addWrites(StateChunk.decodeWrites(chunk.bytes()));
+    }
+    copy.complete(encode("copy"));
+    var _ = engine.createEmptyCheckpoint();
+    reopenEngine();
+
+    assertThat(engine.getStoredCheckpoints()).hasSize(1);
+    assertThat(readAll(engine.getStoredCheckpoints().getFirst())).isEqualTo(expected);
   }
 
   @Test
@@ -110,7 +132,7 @@ final class RocksEngineTest extends EngineContract {
   @Test
   void damagedCheckpointIsDeletedAndTheEngineOpens() throws IOException {
     put("a", "1");
-    engine.createCheckpoint().complete(List.of(), encode("damaged"));
+    engine.createCheckpoint().complete(encode("damaged"));
     engine.close();
     Files.writeString(findFile("DESCRIPTION").resolveSibling("CURRENT"), "garbage");
     engine = openEngine();

@@ -96,7 +96,7 @@ final class CutsCommand {
         if (copies == null) {
           throw new CommandException("no reachable node holds a cut with id '" + id + "'");
         }
-        client.releaseCut(config.getTopology().getNodes(), copies.getFirst().id());
+        client.releaseCut(copies.getFirst().id());
         output.println("Released the cut on " + copies.size() + " copies.");
       }
     }

@@ -2,12 +2,16 @@ package io.cellgate.cli.export;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.cli.admin.ClusterExports;
 import io.cellgate.cli.admin.ClusterStatus;
 import io.cellgate.cli.bench.BenchCluster;
 import io.cellgate.cli.config.ProcessConfig;
 import io.cellgate.cli.harness.CommandResult;
 import io.cellgate.cli.harness.Queries;
 import io.cellgate.cli.harness.TestCluster;
+import io.cellgate.cli.harness.Waiting;
+import io.cellgate.core.topology.NodeSpec;
+import io.cellgate.export.cut.NodeClient;
 import io.cellgate.workload.client.JdbcDriver;
 import io.cellgate.workload.marketplace.Dataset;
 import io.cellgate.workload.marketplace.Loader;
@@ -18,6 +22,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -127,6 +132,30 @@ class ExportFaultIT {
     assertReconciled(1);
   }
 
+  /**
+   * The export starts without site c, and is stopped while both of its holders lose their disks.
+   */
+  @Test
+  void resumesAfterEveryOriginalHolderWasWiped() throws Exception {
+    cluster.killSite("c");
+    traffic.waitForCommits();
+    try (ExportProcess export = new ExportProcess(cluster, output, SLOW_SELECTION)) {
+      export.waitUntilMidway("buyers");
+    }
+    Set<String> originalHolders = findHolderSites().keySet();
+    assertThat(originalHolders).hasSizeGreaterThanOrEqualTo(2);
+    cluster.startStopped();
+    for (String holder : originalHolders) {
+      waitForHolderInEverySite();
+      cluster.wipe(holder);
+      cluster.startStopped();
+      cluster.waitUntilServing();
+    }
+
+    runExport(SELECTION + " --resume").requireSuccess();
+    assertReconciled(1);
+  }
+
   @Test
   void twoWorkersShareOneCut() throws Exception {
     String options = SELECTION + " --worker-count 2 --worker-index ";
@@ -194,6 +223,24 @@ class ExportFaultIT {
     try (ExportProcess export = new ExportProcess(cluster, output, options)) {
       return export.waitForExit();
     }
+  }
+
+  /** Returns the site of each copy of shard 0 that holds this export's cut durably, by copy id. */
+  private Map<String, String> findHolderSites() {
+    try (NodeClient client = ClusterExports.connectToNodes(cluster.getConfig())) {
+      return client.listFrozenCuts().entrySet().stream()
+          .filter(entry -> entry.getKey().shard() == 0)
+          .filter(entry ->
+              entry.getValue().cuts().stream()
+                  .anyMatch(cut -> cut.durable() && cut.owner().endsWith(output.toString())))
+          .map(Map.Entry::getKey)
+          .collect(Collectors.toMap(NodeSpec::id, NodeSpec::site));
+    }
+  }
+
+  private void waitForHolderInEverySite() {
+    Waiting.waitUntil(
+        "every site holds the cut", () -> Set.copyOf(findHolderSites().values()).size() == 3);
   }
 
   private static String sumAmounts(Connection connection, String table) throws SQLException {

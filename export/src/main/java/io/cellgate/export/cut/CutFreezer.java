@@ -17,11 +17,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
- * Freezes a fresh cut on one replica in each site. After a site loss two holders are left, so one
- * is still a replica even if the other is elected primary.
+ * Freezes a fresh cut on one copy in each site. After a site loss two holders are left, so one is
+ * still a replica even if the other is elected primary.
  */
 public final class CutFreezer {
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
@@ -77,7 +76,7 @@ public final class CutFreezer {
           position,
           candidates.stream().map(copies -> confirmShard(copies, replies)).toList());
     } catch (ExportException e) {
-      client.releaseCut(nodes, frozenId);
+      client.releaseCut(frozenId);
       throw e;
     }
   }
@@ -95,13 +94,14 @@ public final class CutFreezer {
     if (replicas.isEmpty()) {
       throw new ExportException("shard " + shard + " has no replica that is reachable and current");
     }
-    Set<String> sites = new HashSet<>();
+    // The primary may be the only current copy of its site. It serves no reads.
     List<NodeSpec> holders = new ArrayList<>(replicas);
-    holders.removeIf(copy -> !sites.add(copy.site()));
-    // With a site down, the primary may be the only copy in a second site. It serves no reads.
-    return sites.size() >= REQUIRED_SITE_COUNT
-        ? holders
-        : Stream.concat(replicas.stream(), primaries.stream()).toList();
+    holders.addAll(primaries);
+    if (countSites(replicas) >= REQUIRED_SITE_COUNT) {
+      Set<String> sites = new HashSet<>();
+      holders.removeIf(copy -> !sites.add(copy.site()));
+    }
+    return holders;
   }
 
   private static DurableCut.Shard confirmShard(

@@ -55,17 +55,15 @@ public final class NodeClient implements AutoCloseable {
     return lists;
   }
 
-  /** Releases {@code frozenId} on those of {@code nodes} that are reachable, and waits for them. */
-  public void releaseCut(List<NodeSpec> nodes, long frozenId) {
-    renewLease(nodes, frozenId, Duration.ZERO);
-    // A node handles a connection's requests in order.
-    callAll(nodes, new Request.ListFrozen());
+  /** Releases {@code frozenId} on all nodes that are reachable, and waits for them. */
+  public void releaseCut(long frozenId) {
+    callAll(topology.getNodes(), new Request.RenewFrozen(frozenId, 0, true));
   }
 
-  /** Restarts the lease of {@code frozenId}, without waiting for the nodes. */
-  public void renewLease(List<NodeSpec> nodes, long frozenId, Duration lease) {
-    Request request = new Request.RenewFrozen(frozenId, lease.toNanos());
-    loop.execute(() -> nodes.forEach(node -> getLink(node).send(request)));
+  /** Restarts the lease of {@code frozenId} on whichever nodes hold it now, without waiting. */
+  public void renewLease(long frozenId, Duration lease) {
+    Request request = new Request.RenewFrozen(frozenId, lease.toNanos(), true);
+    loop.execute(() -> topology.getNodes().forEach(node -> getLink(node).send(request)));
   }
 
   /** Returns a position at or above the clock of every node that has answered. */

@@ -46,17 +46,17 @@ public final class ShardReader {
   private final long frozenId;
   private final int shard;
   private final Policy policy;
-  private final List<NodeSpec> holders;
-  private volatile int holderIndex;
+  private final List<NodeSpec> copies;
+  private volatile int copyIndex;
 
   public ShardReader(NodeClient client, DurableCut cut, int shard, Policy policy) {
     this.client = client;
     this.frozenId = cut.frozenId();
     this.shard = shard;
     this.policy = policy;
-    this.holders = cut.getHolders(client.getTopology(), shard);
-    int localIndex = holders.stream().map(NodeSpec::site).toList().indexOf(policy.site());
-    this.holderIndex = localIndex >= 0 ? localIndex : holders.size() - 1;
+    this.copies = cut.rankCopies(client.getTopology(), shard);
+    int localIndex = copies.stream().map(NodeSpec::site).toList().indexOf(policy.site());
+    this.copyIndex = Math.max(localIndex, 0);
   }
 
   /** A page that was requested. The node produces it while the caller does other work. */
@@ -69,17 +69,17 @@ public final class ShardReader {
       this.firstReply = sendRequest(work, policy.yields());
     }
 
-    /** Waits for the page, and tries the holders in turn if the first one fails. */
+    /** Waits for the page, and tries all copies in turn if the first one fails. */
     public Page getPage() throws InterruptedException {
       long startNanoTime = System.nanoTime();
       Map<String, Reply> failures = new TreeMap<>();
       Reply reply = firstReply.join();
       for (int attemptCount = 1; !(reply instanceof Reply.Rows); attemptCount++) {
-        failures.put(holders.get(holderIndex).id(), reply);
+        failures.put(copies.get(copyIndex).id(), reply);
         long elapsedNanos = System.nanoTime() - startNanoTime;
         requireRetryable(reply, failures, elapsedNanos);
-        holderIndex = (holderIndex + 1) % holders.size();
-        if (attemptCount % holders.size() == 0) {
+        copyIndex = (copyIndex + 1) % copies.size();
+        if (attemptCount % copies.size() == 0) {
           Thread.sleep(RETRY_DELAY);
         }
         reply = sendRequest(work, policy.yields() && elapsedNanos < MAX_YIELD_NANOS).join();
@@ -95,9 +95,9 @@ public final class ShardReader {
 
   /** Returns the disk size of {@code range}, or 0 if no holder tells it. Thread-safe. */
   public long estimateBytes(KeyRange range) {
-    for (int offset = 0; offset < holders.size(); offset++) {
-      NodeSpec holder = holders.get((holderIndex + offset) % holders.size());
-      if (client.call(holder, new Request.MeasureFrozen(frozenId, range)).join()
+    for (int offset = 0; offset < copies.size(); offset++) {
+      NodeSpec copy = copies.get((copyIndex + offset) % copies.size());
+      if (client.call(copy, new Request.MeasureFrozen(frozenId, range)).join()
           instanceof Reply.Size(long byteCount)) {
         return byteCount;
       }
@@ -120,7 +120,7 @@ public final class ShardReader {
   }
 
   private CompletableFuture<Reply> sendRequest(ShardRequest work, boolean yields) {
-    return client.call(holders.get(holderIndex), new Request.ScanFrozen(frozenId, yields, work));
+    return client.call(copies.get(copyIndex), new Request.ScanFrozen(frozenId, yields, work));
   }
 
   private void requireRetryable(Reply reply, Map<String, Reply> failures, long elapsedNanos) {
@@ -133,11 +133,11 @@ public final class ShardReader {
             .noneMatch(error::hasCode)) {
       throw error;
     }
-    if (failures.values().stream().filter(ShardReader::isCutMissing).count() == holders.size()) {
+    if (failures.values().stream().filter(ShardReader::isCutMissing).count() == copies.size()) {
       throw new CutLostException(
           "the frozen cut of shard " + shard + " is gone. " + describeFailures(failures));
     }
-    if (failures.size() == holders.size() && elapsedNanos >= policy.timeout().toNanos()) {
+    if (failures.size() == copies.size() && elapsedNanos >= policy.timeout().toNanos()) {
       throw new ExportException(
           "no replica has served shard %s for %s s. %s"
               .formatted(shard, policy.timeout().toSeconds(), describeFailures(failures)));

@@ -17,6 +17,7 @@ import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import java.io.UncheckedIOException;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,6 +33,8 @@ import org.slf4j.LoggerFactory;
  * failure here releases a cut, and none stops the node. See journal/export.md.
  */
 public final class FrozenCuts {
+  static final String RELEASED_BY_OWNER = "it was released";
+
   private static final Logger LOGGER = LoggerFactory.getLogger(FrozenCuts.class);
 
   /** Long enough for a router's first renewal and for the flush that follows it. */
@@ -44,6 +47,10 @@ public final class FrozenCuts {
   private final Engine engine;
   private final Map<Long, HeldCut> cuts = new LinkedHashMap<>();
   private final LinkedHashMap<Long, String> releaseReasons = new LinkedHashMap<>();
+
+  /** Replicated cuts that were released. A holder that missed the release still offers them. */
+  private final LinkedHashSet<Long> releasedIds = new LinkedHashSet<>();
+
   private boolean creatingCheckpoint;
   private boolean checkingDisk;
   private long lastDiskCheckNanoTime;
@@ -60,7 +67,7 @@ public final class FrozenCuts {
     }
   }
 
-  public List<FrozenCutStatus> getStatuses() {
+  List<FrozenCutStatus> getStatuses() {
     long now = context.loop().nanoTime();
     return cuts.values().stream().map(cut -> cut.getStatus(now)).toList();
   }
@@ -78,7 +85,7 @@ public final class FrozenCuts {
   }
 
   /** Releases the cuts whose lease or disk budget is spent. */
-  public void runMaintenance() {
+  void runMaintenance() {
     long now = context.loop().nanoTime();
     for (HeldCut cut : List.copyOf(cuts.values())) {
       if (now - cut.expiryNanoTime >= 0) {
@@ -124,12 +131,37 @@ public final class FrozenCuts {
 
   void renew(Request.RenewFrozen request) {
     HeldCut cut = cuts.get(request.frozenId());
+    if (request.replicated() && request.leaseNanos() == 0) {
+      releasedIds.add(request.frozenId());
+      if (releasedIds.size() > MAX_REMEMBERED_RELEASES) {
+        releasedIds.removeFirst();
+      }
+    }
     if (cut != null && request.leaseNanos() == 0) {
-      release(cut, "it was released");
+      release(cut, RELEASED_BY_OWNER);
     } else if (cut != null) {
+      cut.replicated = request.replicated();
       cut.expiryNanoTime = context.loop().nanoTime() + request.leaseNanos();
       requestCheckpoint(cut);
     }
+  }
+
+  /** Takes ownership of {@code cut}, which was received from another holder. */
+  void addCut(HeldCut cut) {
+    cuts.put(cut.getId(), cut);
+  }
+
+  boolean hasCut(long frozenId) {
+    return cuts.containsKey(frozenId);
+  }
+
+  boolean isReleasedByOwner(long frozenId) {
+    return releasedIds.contains(frozenId);
+  }
+
+  /** Returns the cuts that this copy can offer. */
+  List<HeldCut> getReplicatedCuts() {
+    return cuts.values().stream().filter(cut -> cut.replicated && cut.isDurable()).toList();
   }
 
   /** Returns the cut {@code frozenId}, or fails {@code call} with the reason and returns null. */
@@ -177,13 +209,13 @@ public final class FrozenCuts {
     }
   }
 
-  private void failCall(Call call, String reason) {
+  void failCall(Call call, String reason) {
     call.fail(
         ClusterError.FROZEN_CUT_UNAVAILABLE,
         "Copy " + context.spec().id() + " does not hold the frozen cut: " + reason);
   }
 
-  private boolean isFull() {
+  boolean isFull() {
     long memoryBytes = 0;
     for (HeldCut cut : cuts.values()) {
       memoryBytes += cut.view instanceof FrozenView view ? view.getMemoryBytes() : 0;
@@ -222,7 +254,8 @@ public final class FrozenCuts {
     try {
       checkpoint = engine.createCheckpoint();
       if (ShardState.readStoredEntry(checkpoint).position() <= cut.position) {
-        checkpoint.complete(overlay, cut.encodeDescription());
+        checkpoint.addWrites(overlay);
+        checkpoint.complete(cut.encodeDescription());
         return Optional.of(checkpoint);
       }
     } catch (UncheckedIOException | EngineCorruptedException e) {
@@ -286,10 +319,9 @@ public final class FrozenCuts {
     for (int index = 0; index < measuredCuts.size(); index++) {
       HeldCut cut = measuredCuts.get(index);
       cut.retainedBytes = usage.retainedBytes().get(index);
-      if (cut.retainedBytes > cut.terms.diskBudgetBytes()) {
-        releaseForSpace(cut, "its disk budget of " + cut.terms.diskBudgetBytes() + " bytes");
-      } else if (cut.retainedBytes > usage.freeBytes()) {
-        releaseForSpace(cut, "the " + usage.freeBytes() + " bytes that were free on the disk");
+      String limit = HeldCut.findExceededLimit(cut.terms, cut.retainedBytes, usage.freeBytes());
+      if (limit != null) {
+        releaseForSpace(cut, limit);
       }
     }
   }

@@ -3,37 +3,78 @@ package io.cellgate.node.read;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.shard.KeyRange;
+import io.cellgate.core.topology.NodeSpec;
 import io.cellgate.node.service.Call;
 import io.cellgate.node.service.NodeContext;
 import io.cellgate.node.service.ProgramRunner;
 import io.cellgate.storage.Checkpoint;
+import io.cellgate.storage.Engine;
 import io.cellgate.storage.EngineCorruptedException;
+import io.cellgate.storage.StateChunk;
+import io.cellgate.transport.Network;
+import io.cellgate.transport.protocol.FrozenCutStatus;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
+import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
-/** Serves the requests that name a frozen cut. */
+/** Serves the requests that name a frozen cut, from routers, exports and other copies. */
 public final class FrozenReads {
   private static final int MAX_CONCURRENT_SCANS = 4;
 
   /** A copy whose applied position trails its committed one by this much has no time to spare. */
   private static final long MAX_APPLY_LAG_NANOS = MILLISECONDS.toNanos(250);
 
+  /** With one chunk in flight, this allows 13 MB/s across an 80 ms round trip. */
+  private static final int MAX_CHUNK_BYTES = 1 << 20;
+
+  /** A chunk may use this fraction of the memory for requests. */
+  private static final int CHUNK_MEMORY_DIVISOR = 32;
+
   private final NodeContext context;
   private final FrozenCuts cuts;
   private final ReadService reads;
   private final LongAdder scannedPages;
   private final LongAdder yieldedPages;
+  private final PeerLinks links;
+  private final HolderMonitor holders;
+  private final CutReceiver receiver;
   private int scanCount;
 
-  public FrozenReads(NodeContext context, FrozenCuts cuts, ReadService reads) {
+  public FrozenReads(
+      NodeContext context,
+      FrozenCuts cuts,
+      ReadService reads,
+      Engine engine,
+      List<NodeSpec> copies,
+      Network network) {
     this.context = context;
     this.cuts = cuts;
     this.reads = reads;
     this.scannedPages = context.counters().getCounter("node_export_pages_total");
     this.yieldedPages = context.counters().getCounter("node_export_pages_yielded_total");
+    this.links = new PeerLinks(context, copies, network);
+    this.holders = new HolderMonitor(context, cuts, copies, links);
+    this.receiver = new CutReceiver(context, engine, cuts, links, this::isBusy);
+  }
+
+  /** Returns the cuts that this copy holds, and the one that it is receiving. */
+  public List<FrozenCutStatus> getStatuses() {
+    return Stream.concat(cuts.getStatuses().stream(), receiver.findStatus().stream()).toList();
+  }
+
+  public void runMaintenance(boolean primary) {
+    cuts.runMaintenance();
+    receiver.runMaintenance();
+    holders.runMaintenance(() -> listCuts(primary));
+    if (receiver.findStatus().isEmpty() && cuts.getReplicatedCuts().isEmpty()) {
+      links.closeConnections();
+    }
   }
 
   public void handle(Call call, Request.ForFrozenCut request, boolean primary) {
@@ -46,10 +87,32 @@ public final class FrozenReads {
               call,
               measure.frozenId(),
               checkpoint -> new Reply.Size(checkpoint.estimateBytes(measure.range())));
-      case Request.RenewFrozen renewal -> cuts.renew(renewal);
-      case Request.ListFrozen _ ->
-          call.reply(new Reply.FrozenList(primary, reads.isReadable(), cuts.getStatuses()));
+      case Request.RenewFrozen renewal -> {
+        cuts.renew(renewal);
+        call.reply(listCuts(primary));
+      }
+      case Request.ListFrozen _ -> call.reply(listCuts(primary));
+      case Request.OfferFrozen offer -> receiver.handleOffer(call, offer);
+      case Request.ReadFrozenChunk read -> readChunk(call, read);
     }
+  }
+
+  private Reply.FrozenList listCuts(boolean primary) {
+    return new Reply.FrozenList(primary, reads.isReadable(), getStatuses());
+  }
+
+  private void readChunk(Call call, Request.ReadFrozenChunk request) {
+    if (request.yields() && isBusy()) {
+      refuseScan(call);
+      return;
+    }
+    KeyRange range = new KeyRange(request.startKey(), HeldCut.DATA_KEYS.end());
+    int chunkBytes =
+        Math.clamp(context.limits().historyBytes() / CHUNK_MEMORY_DIVISOR, 1, MAX_CHUNK_BYTES);
+    readCheckpoint(
+        call,
+        request.frozenId(),
+        checkpoint -> new Reply.Chunk(StateChunk.readChunk(checkpoint, range, chunkBytes).bytes()));
   }
 
   private void readPage(Call call, Request.ReadFrozen request) {
@@ -64,7 +127,13 @@ public final class FrozenReads {
   }
 
   private void scanPage(Call call, Request.ScanFrozen request, boolean primary) {
-    if (primary) {
+    if (receiver.findStatus().filter(cut -> cut.id() == request.frozenId()).isPresent()) {
+      call.fail(
+          ClusterError.OVERLOADED,
+          "Refused: copy " + context.spec().id() + " is still receiving the frozen cut");
+    } else if (cuts.findOrFail(request.frozenId(), call) == null) {
+      return;
+    } else if (primary) {
       call.fail(
           ClusterError.NOT_FRESH,
           "Refused: copy " + context.spec().id() + " is a primary, which serves no export");
@@ -105,7 +174,7 @@ public final class FrozenReads {
         () -> {
           try {
             return Optional.of(read.apply(checkpoint));
-          } catch (EngineCorruptedException _) {
+          } catch (EngineCorruptedException | UncheckedIOException _) {
             return Optional.empty();
           }
         },

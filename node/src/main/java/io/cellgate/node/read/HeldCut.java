@@ -2,11 +2,13 @@ package io.cellgate.node.read;
 
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.shard.KeyRange;
 import io.cellgate.node.service.Call;
 import io.cellgate.storage.Checkpoint;
 import io.cellgate.storage.Engine;
 import io.cellgate.transport.protocol.FreezeTerms;
 import io.cellgate.transport.protocol.FrozenCutStatus;
+import io.cellgate.transport.protocol.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
@@ -14,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One frozen cut of this copy. It starts as a {@link FrozenView} and can become a checkpoint. */
 final class HeldCut {
+  /** The keys that are equal on all holders. The node's own keys follow them. */
+  static final KeyRange DATA_KEYS = new KeyRange(new byte[0], new byte[] {(byte) 0xFF});
+
   private static final int FORMAT_VERSION = 1;
 
   final FreezeTerms terms;
@@ -31,6 +36,12 @@ final class HeldCut {
 
   boolean checkpointRequested;
   long retainedBytes;
+
+  /**
+   * Whether this copy offers the cut to sites that lack it. Not stored: a restart renews the lease,
+   * so an abandoned cut could otherwise keep spreading to copies where it has expired.
+   */
+  boolean replicated;
 
   /** Background tasks that use {@link #view}. It is closed only after the last of them. */
   int taskCount;
@@ -54,6 +65,32 @@ final class HeldCut {
     }
     return new HeldCut(
         FreezeTerms.readFrom(reader), reader.readLong(), reader.readLong(), checkpoint, nanoTime);
+  }
+
+  /**
+   * Returns the cut of {@code offer}, which arrived at {@code nanoTime}, with the source's lease.
+   */
+  static HeldCut createFromOffer(Request.OfferFrozen offer, Checkpoint checkpoint, long nanoTime) {
+    HeldCut cut =
+        new HeldCut(offer.terms(), offer.position(), offer.logIndex(), checkpoint, nanoTime);
+    cut.expiryNanoTime = nanoTime + offer.remainingLeaseNanos();
+    cut.replicated = true;
+    return cut;
+  }
+
+  /** Describes the limit that a cut exceeds by retaining {@code byteCount} bytes; else null. */
+  static @Nullable String findExceededLimit(FreezeTerms terms, long byteCount, long freeBytes) {
+    if (byteCount > terms.diskBudgetBytes()) {
+      return "its disk budget of " + terms.diskBudgetBytes() + " bytes";
+    }
+    return byteCount > freeBytes
+        ? "the " + Math.max(0, freeBytes) + " bytes that it left free on the disk"
+        : null;
+  }
+
+  Request.OfferFrozen createOffer(String sourceId, long nanoTime) {
+    return new Request.OfferFrozen(
+        terms, position, logIndex, getRemainingLeaseNanos(nanoTime), sourceId);
   }
 
   byte[] encodeDescription() {
@@ -80,8 +117,12 @@ final class HeldCut {
         position,
         terms.owner(),
         isDurable(),
-        Math.max(0, expiryNanoTime - nanoTime),
+        getRemainingLeaseNanos(nanoTime),
         retainedBytes);
+  }
+
+  private long getRemainingLeaseNanos(long nanoTime) {
+    return Math.max(0, expiryNanoTime - nanoTime);
   }
 
   private static int computeChecksum(ByteReader body) {

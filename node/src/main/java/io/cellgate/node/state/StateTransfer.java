@@ -2,18 +2,13 @@ package io.cellgate.node.state;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.cellgate.core.codec.ByteReader;
-import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.runtime.EventLoop;
-import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.SnapshotStore;
 import io.cellgate.storage.Engine;
-import io.cellgate.storage.Write;
+import io.cellgate.storage.StateChunk;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -115,14 +110,10 @@ public final class StateTransfer implements SnapshotStore {
     }
 
     private byte[] scanChunk() {
-      ByteWriter chunk = new ByteWriter();
-      try (Cursor cursor = snapshot.scan(new KeyRange(nextKey, END_OF_KEYS), false)) {
-        while (chunk.getSize() < CHUNK_BYTES && cursor.advance()) {
-          new Write(cursor.getKey(), cursor.getValue()).writeTo(chunk);
-          nextKey = KeyRange.getSuccessor(cursor.getKey());
-        }
-      }
-      return chunk.toByteArray();
+      StateChunk chunk =
+          StateChunk.readChunk(snapshot, new KeyRange(nextKey, END_OF_KEYS), CHUNK_BYTES);
+      nextKey = chunk.nextKey();
+      return chunk.bytes();
     }
 
     @Override
@@ -140,15 +131,7 @@ public final class StateTransfer implements SnapshotStore {
 
     @Override
     public void writeChunk(byte[] chunk, Consumer<Boolean> onResult) {
-      runStep(
-          () -> {
-            List<Write> writes = new ArrayList<>();
-            for (ByteReader reader = new ByteReader(chunk); reader.getRemaining() > 0; ) {
-              writes.add(Write.readFrom(reader));
-            }
-            return tryWriteFiles(() -> replacement.add(writes));
-          },
-          onResult);
+      runStep(() -> tryWriteFiles(() -> replacement.add(StateChunk.decodeWrites(chunk))), onResult);
     }
 
     @Override

@@ -140,6 +140,6 @@ final class FrozenCut {
             client
                 .getLinks(shard)
                 .getLink(copyIndex)
-                .send(new Request.RenewFrozen(id, leaseNanos))));
+                .send(new Request.RenewFrozen(id, leaseNanos, false))));
   }
 }

@@ -124,12 +124,28 @@ public final class SimulatedEngineFiles {
     @Override
     public Checkpoint createCheckpoint() {
       flush();
+      return openCheckpoint(current.copy());
+    }
+
+    @Override
+    public Checkpoint createEmptyCheckpoint() {
+      beginFileWrite();
+      return openCheckpoint(new MemoryEngine());
+    }
+
+    private Checkpoint openCheckpoint(MemoryEngine state) {
       openReaderCount++;
-      return new MemoryCheckpoint(current.copy()) {
+      return new MemoryCheckpoint(state) {
         @Override
-        public void complete(List<Write> writes, byte[] description) {
+        public void addWrites(List<Write> writes) {
           beginFileWrite();
-          super.complete(writes, description);
+          super.addWrites(writes);
+        }
+
+        @Override
+        public void complete(byte[] description) {
+          beginFileWrite();
+          super.complete(description);
           storedCheckpoints.add(this);
         }
 

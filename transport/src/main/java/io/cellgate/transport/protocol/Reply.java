@@ -1,5 +1,6 @@
 package io.cellgate.transport.protocol;
 
+import io.cellgate.core.codec.ByteKey;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.error.DatabaseException;
@@ -34,6 +35,7 @@ public sealed interface Reply extends Message {
       case Outcome.TAG -> Outcome.readFields(reader);
       case Unavailable.TAG -> new Unavailable(reader.readBoolean());
       case Size.TAG -> new Size(reader.readVarLong());
+      case Chunk.TAG -> new Chunk(reader.readBytes(), reader.readInt());
       case FrozenList.TAG ->
           new FrozenList(
               reader.readBoolean(),
@@ -113,8 +115,26 @@ public sealed interface Reply extends Message {
     }
   }
 
+  /** Encoded keys and values of a frozen cut, or no bytes after its last key. */
+  record Chunk(byte[] bytes, int checksum) implements Reply {
+    static final int TAG = 22;
+
+    public Chunk(byte[] bytes) {
+      this(bytes, ByteKey.computeHash(bytes));
+    }
+
+    public boolean hasValidChecksum() {
+      return checksum == ByteKey.computeHash(bytes);
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TAG).writeBytes(bytes).writeInt(checksum);
+    }
+  }
+
   /**
-   * The cuts that a copy holds.
+   * The cuts that a copy holds or is receiving.
    *
    * @param readable whether it is fresh enough to freeze another
    */

@@ -24,7 +24,11 @@ public sealed interface Request extends Message {
           new ScanFrozen(reader.readLong(), reader.readBoolean(), ShardRequest.readFrom(reader));
       case MeasureFrozen.TAG -> new MeasureFrozen(reader.readLong(), KeyRange.readFrom(reader));
       case ListFrozen.TAG -> new ListFrozen();
-      case RenewFrozen.TAG -> new RenewFrozen(reader.readLong(), reader.readVarLong());
+      case RenewFrozen.TAG ->
+          new RenewFrozen(reader.readLong(), reader.readVarLong(), reader.readBoolean());
+      case OfferFrozen.TAG -> OfferFrozen.readFields(reader);
+      case ReadFrozenChunk.TAG ->
+          new ReadFrozenChunk(reader.readLong(), reader.readBoolean(), reader.readBytes());
       case GetLogIndex.TAG -> new GetLogIndex(Pin.readFrom(reader));
       case GetChanges.TAG -> new GetChanges(Pin.readFrom(reader), reader.readLong());
       case Execute.TAG -> Execute.readFields(reader);
@@ -129,13 +133,58 @@ public sealed interface Request extends Message {
     }
   }
 
-  /** Restarts a frozen cut's lease; a lease of 0 releases it. Not answered. */
-  record RenewFrozen(long frozenId, long leaseNanos) implements ForFrozenCut {
+  /**
+   * Restarts a frozen cut's lease; a lease of 0 releases it. Answered by {@link Reply.FrozenList}.
+   *
+   * @param replicated whether its holders copy it to each site that has none. The owner of such a
+   *     cut sends this request to all copies
+   */
+  record RenewFrozen(long frozenId, long leaseNanos, boolean replicated) implements ForFrozenCut {
     static final int TAG = 4;
 
     @Override
     public void writeTo(ByteWriter writer) {
-      writer.writeByte(TAG).writeLong(frozenId).writeVarLong(leaseNanos);
+      writer.writeByte(TAG).writeLong(frozenId).writeVarLong(leaseNanos).writeBoolean(replicated);
+    }
+  }
+
+  /**
+   * Asks a copy to start or continue copying a durable cut from {@code sourceId}. Answered at once
+   * by {@link Reply.Reached}, or by a refusal.
+   */
+  record OfferFrozen(
+      FreezeTerms terms, long position, long logIndex, long remainingLeaseNanos, String sourceId)
+      implements ForFrozenCut {
+    static final int TAG = 23;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      terms.writeTo(writer.writeByte(TAG));
+      writer.writeLong(position).writeVarLong(logIndex).writeVarLong(remainingLeaseNanos);
+      writer.writeString(sourceId);
+    }
+
+    private static OfferFrozen readFields(ByteReader reader) {
+      return new OfferFrozen(
+          FreezeTerms.readFrom(reader),
+          reader.readLong(),
+          reader.readVarLong(),
+          reader.readVarLong(),
+          reader.readString());
+    }
+  }
+
+  /**
+   * Reads the keys of a durable cut from {@code startKey} on. Answered by {@link Reply.Chunk}.
+   *
+   * @param yields as in {@link ScanFrozen}
+   */
+  record ReadFrozenChunk(long frozenId, boolean yields, byte[] startKey) implements ForFrozenCut {
+    static final int TAG = 24;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TAG).writeLong(frozenId).writeBoolean(yields).writeBytes(startKey);
     }
   }
 

@@ -1,0 +1,95 @@
+package io.cellgate.node.read;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.topology.NodeSpec;
+import io.cellgate.node.service.NodeContext;
+import io.cellgate.transport.protocol.Reply;
+import io.cellgate.transport.protocol.Request;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one holder of each replicated cut in every site. Each holder lists the cuts of its peers
+ * once a second, and offers its cut to a site that lacks it. Holders do not coordinate: they rank
+ * the candidates alike, and an offer is idempotent. See journal/lost-holders.md.
+ */
+final class HolderMonitor {
+  private static final long ROUND_INTERVAL_NANOS = SECONDS.toNanos(1);
+
+  /** A peer that has not answered by then counts as unreachable in this round. */
+  private static final long ROUND_TIMEOUT_NANOS = SECONDS.toNanos(2);
+
+  private final NodeContext context;
+  private final FrozenCuts cuts;
+  private final List<NodeSpec> copies;
+  private final PeerLinks links;
+
+  /** The replies of the running round, or null between rounds. */
+  private @Nullable Map<NodeSpec, Reply> replies;
+
+  private long roundStartNanoTime;
+
+  HolderMonitor(NodeContext context, FrozenCuts cuts, List<NodeSpec> copies, PeerLinks links) {
+    this.context = context;
+    this.cuts = cuts;
+    this.copies = copies;
+    this.links = links;
+    this.roundStartNanoTime = context.loop().nanoTime();
+  }
+
+  /** {@code getOwnList} returns this copy's answer to {@link Request.ListFrozen}. */
+  void runMaintenance(Supplier<Reply.FrozenList> getOwnList) {
+    long elapsedNanos = context.loop().nanoTime() - roundStartNanoTime;
+    Map<NodeSpec, Reply> current = replies;
+    if (current == null) {
+      if (elapsedNanos >= ROUND_INTERVAL_NANOS && !cuts.getReplicatedCuts().isEmpty()) {
+        startRound();
+      }
+    } else if (current.size() == copies.size() - 1 || elapsedNanos >= ROUND_TIMEOUT_NANOS) {
+      replies = null;
+      current.put(context.spec(), getOwnList.get());
+      for (HeldCut cut : cuts.getReplicatedCuts()) {
+        new HolderPlacement(cut.getId(), copies, current)
+            .findCandidatesBySite(context.spec())
+            .forEach(candidates -> offerCut(cut, candidates));
+      }
+    }
+  }
+
+  private void startRound() {
+    Map<NodeSpec, Reply> current = new HashMap<>();
+    replies = current;
+    roundStartNanoTime = context.loop().nanoTime();
+    for (NodeSpec copy : copies) {
+      if (!copy.equals(context.spec())) {
+        links.callPeer(copy.id(), new Request.ListFrozen(), reply -> current.put(copy, reply));
+      }
+    }
+  }
+
+  /** Offers {@code cut} to each of {@code candidates} in turn, until one does not refuse it. */
+  private void offerCut(HeldCut cut, List<NodeSpec> candidates) {
+    if (candidates.isEmpty()) {
+      return;
+    }
+    links.callPeer(
+        candidates.getFirst().id(),
+        cut.createOffer(context.spec().id(), context.loop().nanoTime()),
+        reply -> {
+          if (reply instanceof Reply.Failed(DatabaseException error)) {
+            if (error.hasCode(ClusterError.FROZEN_CUT_UNAVAILABLE)) {
+              // This copy was unreachable when the owner released the cut.
+              cuts.renew(new Request.RenewFrozen(cut.getId(), 0, true));
+            } else {
+              offerCut(cut, candidates.subList(1, candidates.size()));
+            }
+          }
+        });
+  }
+}

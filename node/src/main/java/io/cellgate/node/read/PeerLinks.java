@@ -1,0 +1,37 @@
+package io.cellgate.node.read;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cellgate.core.topology.NodeSpec;
+import io.cellgate.node.service.NodeContext;
+import io.cellgate.transport.Network;
+import io.cellgate.transport.protocol.NodeLink;
+import io.cellgate.transport.protocol.Reply;
+import io.cellgate.transport.protocol.Request;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** This copy's links to the other copies of its shard. They connect on demand. */
+final class PeerLinks {
+  private final Map<String, NodeLink> linksById = new LinkedHashMap<>();
+
+  PeerLinks(NodeContext context, List<NodeSpec> copies, Network network) {
+    for (NodeSpec copy : copies) {
+      if (!copy.equals(context.spec())) {
+        linksById.put(
+            copy.id(), new NodeLink(copy.id(), context.loop(), network, context.clock(), _ -> {}));
+      }
+    }
+  }
+
+  void callPeer(String copyId, Request request, Consumer<Reply> callback) {
+    requireNonNull(linksById.get(copyId)).call(request, callback);
+  }
+
+  /** An open connection costs heartbeats. */
+  void closeConnections() {
+    linksById.values().forEach(NodeLink::close);
+  }
+}

@@ -1,0 +1,125 @@
+package io.cellgate.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.simulation.cluster.SimulatedExport;
+import io.cellgate.simulation.cluster.SimulatedNode;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** The holders of an export's cut replace those that are lost. Every scan's rows are compared. */
+class LostHolderScenarioTest extends Scenario {
+  private final SimulatedExport export =
+      new SimulatedExport(cluster, scheduler, new SplittableRandom(1), 0);
+  private final SimulatedNode primary = getCopy(0, 0);
+  private final SimulatedNode firstInB = getCopy(0, 1);
+  private final SimulatedNode replicaInA = getCopy(0, 2);
+  private final SimulatedNode secondInB = getCopy(0, 3);
+  private final SimulatedNode replicaInC = getCopy(0, 4);
+
+  @AfterEach
+  void releaseCut() {
+    heal();
+    simulation.waitUntilIdle();
+    export.releaseCut();
+    simulation.waitUntilSolved(export::findRemainingCopy);
+  }
+
+  @Test
+  void cutSurvivesTheSuccessiveLossOfEveryOriginalHolder() {
+    startExport(replicaInA, secondInB, replicaInC);
+    for (SimulatedNode holder : List.of(replicaInA, secondInB, replicaInC)) {
+      run("a", planWrite(X, Y));
+      wipeCopy(holder);
+      waitForHolders();
+    }
+    assertThat(countReceivedCuts()).isEqualTo(3);
+  }
+
+  @Test
+  void siteThatWasDownAtTheStartGetsTheCutAndOutlastsTheOthers() {
+    replicaInC.crash();
+    startExport(replicaInA, secondInB);
+    truncateLog();
+    assertThat(export.getHolders()).containsExactly(replicaInA, secondInB);
+
+    replicaInC.start();
+    waitForHolders();
+    wipeCopy(replicaInA);
+    wipeCopy(secondInB);
+    waitForHolders();
+    assertThat(countReceivedCuts()).isEqualTo(3);
+  }
+
+  @Test
+  void nothingIsCopiedWhileEverySiteHasAHolder() {
+    startExport(replicaInA, secondInB, replicaInC);
+    runForMillis(20_000);
+    assertThat(countReceivedCuts()).isZero();
+  }
+
+  @Test
+  void primaryIsTheSourceIfItIsTheLastHolder() {
+    startExport(primary);
+    waitForHolders();
+    assertThat(export.getHolders()).containsExactly(primary, secondInB, replicaInC);
+  }
+
+  @Test
+  void copyWithAFullDiskLeavesTheCutToItsNeighbor() {
+    secondInB.getData().engine().setFull(true);
+    addFault(() -> secondInB.getData().engine().setFull(false));
+    startExport(replicaInA, replicaInC);
+    waitForHolders();
+    assertThat(export.getHolders()).containsExactly(firstInB, replicaInA, replicaInC);
+  }
+
+  @Test
+  void receivedCutSurvivesAPowerLoss() {
+    startExport(replicaInA, secondInB);
+    waitForHolders();
+    replicaInC.losePower();
+    replicaInC.start();
+    runForMillis(1000);
+    waitForHolders();
+    assertThat(countReceivedCuts()).isEqualTo(1);
+  }
+
+  @Test
+  void holderThatMissedTheReleaseDropsTheCutInsteadOfSpreadingIt() {
+    startExport(replicaInA, secondInB, replicaInC);
+    Cancellable partition = cluster.isolate(List.of(replicaInC));
+    runForMillis(3000);
+    export.releaseCut();
+    runForMillis(10_000);
+    assertThat(export.getHolders()).containsExactly(replicaInC);
+
+    partition.cancel();
+    simulation.waitUntilSolved(export::findRemainingCopy);
+    assertThat(countReceivedCuts()).isZero();
+  }
+
+  private void startExport(SimulatedNode... holders) {
+    run("a", planWrite(X, Y));
+    export.start(List.of(holders));
+    runForMillis(1000);
+    assertThat(export.getHolders()).contains(holders);
+  }
+
+  private static void wipeCopy(SimulatedNode copy) {
+    copy.replaceData(SimulatedNode.DataDirectory.createEmpty());
+    copy.start();
+  }
+
+  private void waitForHolders() {
+    simulation.waitUntilSolved(export::findMissingHolder);
+    assertThat(export.getHolders()).hasSize(3);
+  }
+
+  private long countReceivedCuts() {
+    return cluster.getCounters().getCounter("node_cuts_received_total").sum();
+  }
+}
