@@ -50,3 +50,21 @@ One counter write per insert would add a cross-site commit to each. Routers rese
 would give the second router 1,001 for a TINYINT column, so ranges are bounded by the type and grow only under load. Adjacent
 ranges merge, so a load through one router gets 1 to N without gaps, which sysbench relies on. The price, as in TiDB, is that an
 explicit value can fall inside another router's range.
+
+## A restarted router denied a database that existed
+
+**Seen** once in CI: after a site returned, `SiteLossIT`'s writers made no progress for 120 s. The log showed only that a client thread had thrown.
+
+**Wrong guesses:** a port taken by another test's cluster, a reused pid, a driver error in a handshake that was cut off, and a site cut held
+back. 80 repetitions of the test on one cluster, with databases as young as 3.4 s, never failed. The first failure came in the fifth run on a
+*new* cluster: error 1049, unknown database.
+
+**Cause.** A router that has heard no report knows no primary, so it read the catalog from a replica, at the initial position. A replica accepts that
+cut while its shard has no write older than 5 s. The empty catalog was a legal replica read, but the router presented it as the answer to a login,
+and would have presented it to a write. The same held, for up to 5 s after any DDL, whenever the chosen primary did not answer within 2 s.
+
+**Fix.** A replica's catalog is used only if it lets the request go on. A negative answer needs a primary: the router keeps trying for 5 s, and then
+refuses with 9003. Never reading from replicas would be simpler, but a router that starts while no primary is reachable could then serve no read.
+
+The same runs showed a second fault, in 4 of about 90 restarts: a starting router refused reads with 9001 as soon as one shard had reported and
+another had not. It now calls a shard unreadable only after reports have arrived for 1 s. The test reports a client's error at once.

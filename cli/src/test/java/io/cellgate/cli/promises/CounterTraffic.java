@@ -69,9 +69,17 @@ final class CounterTraffic implements AutoCloseable {
         "the writers in " + writerSites + " commit",
         timeout,
         () ->
-            readCount.get() > initialReadCount
-                && expectedCounts.entrySet().stream()
-                    .allMatch(entry -> acknowledgedCounts.get(entry.getKey()) >= entry.getValue()));
+            tasks.stream().anyMatch(Future::isDone)
+                || (readCount.get() > initialReadCount
+                    && expectedCounts.entrySet().stream()
+                        .allMatch(
+                            entry -> acknowledgedCounts.get(entry.getKey()) >= entry.getValue())));
+    // A task ends early only by failing, and its error says more than a timeout would.
+    for (Future<?> task : tasks) {
+      if (task.isDone()) {
+        throw new AssertionError("a client failed: " + task.exceptionNow(), task.exceptionNow());
+      }
+    }
   }
 
   long getAcknowledgedCount(String site) {

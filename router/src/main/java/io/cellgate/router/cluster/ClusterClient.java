@@ -145,7 +145,7 @@ public final class ClusterClient implements Cluster {
    * Returns whether reports arrive but show no usable copy of {@code shard}, so waiting is futile.
    */
   boolean isUnreadable(int shard) {
-    return monitor.getSiteCut() > 0
+    return monitor.hasAllReports()
         && monitor.getRoute(shard).copies().stream().allMatch(ShardRoute.Copy.UNUSABLE::equals);
   }
 

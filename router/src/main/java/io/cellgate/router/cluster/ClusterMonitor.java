@@ -23,6 +23,10 @@ public final class ClusterMonitor {
   private static final long MAX_HOLD_BACK_NANOS = MILLISECONDS.toNanos(3500);
 
   private static final long UPDATE_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
+
+  /** Trackers publish only new reports, so a starting router learns of the copies one by one. */
+  private static final long FIRST_REPORTS_NANOS = MILLISECONDS.toNanos(1000);
+
   private static final int UPDATES_PER_BROADCAST = 25;
 
   /** Runs on the monitor's loop when a silent primary has a successor. */
@@ -43,6 +47,7 @@ public final class ClusterMonitor {
   private long updateCount;
   private volatile List<ShardRoute> routes;
   private volatile long siteCut;
+  private volatile boolean hasAllReports;
   private volatile long resolveDelayNanos;
 
   public ClusterMonitor(
@@ -117,6 +122,11 @@ public final class ClusterMonitor {
     return siteCut;
   }
 
+  /** Returns whether reports have arrived for so long that every running copy has sent one. */
+  boolean hasAllReports() {
+    return hasAllReports;
+  }
+
   ShardRoute getRoute(int shard) {
     return routes.get(shard);
   }
@@ -146,7 +156,11 @@ public final class ClusterMonitor {
   private void updateRoutes() {
     loop.schedule(UPDATE_INTERVAL_NANOS, this::updateRoutes);
     routes = computeRoutes();
+    long previousCut = siteCut;
     siteCut = computeSiteCut();
+    if (previousCut == 0 && siteCut > 0) {
+      loop.schedule(FIRST_REPORTS_NANOS, () -> hasAllReports = true);
+    }
     reportFailovers();
     if (tracker != null) {
       tracker.publish();

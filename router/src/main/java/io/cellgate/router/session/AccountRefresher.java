@@ -2,6 +2,7 @@ package io.cellgate.router.session;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.shard.Cluster;
@@ -9,6 +10,7 @@ import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.CatalogCache;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Reads the newest accounts for the logins of one event loop that the cached catalog refuses. The
@@ -18,12 +20,14 @@ import java.util.List;
 final class AccountRefresher {
   private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(200);
 
+  private record Login(Predicate<Catalog> isAccepted, Callback<Boolean> callback) {}
+
   private final EventLoop loop;
   private final Cluster cluster;
   private final CatalogCache catalogs;
 
   /** Each belongs to one connection, which bounds the list. */
-  private final List<Callback<Catalog>> waiting = new ArrayList<>();
+  private final List<Login> waiting = new ArrayList<>();
 
   private boolean isThrottled;
 
@@ -33,8 +37,8 @@ final class AccountRefresher {
     this.catalogs = catalogs;
   }
 
-  void refreshAccounts(Callback<Catalog> callback) {
-    waiting.add(callback);
+  void checkLogin(Predicate<Catalog> isAccepted, Callback<Boolean> callback) {
+    waiting.add(new Login(isAccepted, callback));
     if (!isThrottled) {
       startRead();
     }
@@ -43,15 +47,27 @@ final class AccountRefresher {
   private void startRead() {
     isThrottled = !waiting.isEmpty();
     if (isThrottled) {
-      List<Callback<Catalog>> callbacks = List.copyOf(waiting);
+      List<Login> logins = List.copyOf(waiting);
       waiting.clear();
       loop.schedule(INTERVAL_NANOS, this::startRead);
       catalogs.refresh(
           cluster,
           loop,
+          catalog -> logins.stream().allMatch(login -> login.isAccepted().test(catalog)),
           Callback.of(
-              catalog -> callbacks.forEach(callback -> callback.onSuccess(catalog)),
-              error -> callbacks.forEach(callback -> callback.onFailure(error))));
+              catalog ->
+                  logins.forEach(
+                      login -> login.callback().onSuccess(login.isAccepted().test(catalog))),
+              error -> logins.forEach(login -> finishUnconfirmed(login, error))));
+    }
+  }
+
+  /** One login that only a primary could refuse must not fail the others that share its read. */
+  private void finishUnconfirmed(Login login, DatabaseException error) {
+    if (login.isAccepted().test(catalogs.getCatalog())) {
+      login.callback().onSuccess(true);
+    } else {
+      login.callback().onFailure(error);
     }
   }
 }

@@ -23,6 +23,7 @@ import io.cellgate.sql.execution.StatementResult;
 import io.cellgate.sql.plan.Plan;
 import java.time.Duration;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,7 +77,7 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
       timer = state.loop.loop.schedule(timeoutNanos, () -> interruptAfterTimeout(timeoutNanos));
     }
     if (statement.isMetadataQuery()) {
-      refreshCatalog(_ -> startAttempt());
+      refreshCatalog(_ -> true, _ -> startAttempt());
     } else {
       startAttempt();
     }
@@ -155,13 +156,17 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
     } else if (CatalogCache.isStaleCatalogError(error)) {
       // A new session can reach the catalog's position even if the catalog is unchanged.
       boolean isRetriedAnyway = isRestartable && error.hasCode(ClusterError.SCHEMA_CHANGED);
-      refreshCatalog(catalog -> {
-        if (isRetriedAnyway || catalog.getGeneration() != catalogGeneration) {
-          retryStatement();
-        } else {
-          sendError(error);
-        }
-      });
+      Predicate<Catalog> isRetried =
+          catalog -> isRetriedAnyway || catalog.getGeneration() != catalogGeneration;
+      refreshCatalog(
+          isRetried,
+          catalog -> {
+            if (isRetried.test(catalog)) {
+              retryStatement();
+            } else {
+              sendError(error);
+            }
+          });
     } else {
       sendError(error);
     }
@@ -202,8 +207,9 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
     responder.runGuarded(this::startAttempt);
   }
 
-  private void refreshCatalog(Consumer<Catalog> next) {
+  private void refreshCatalog(Predicate<Catalog> isSufficient, Consumer<Catalog> next) {
     state.refreshCatalog(
+        isSufficient,
         Callback.of(catalog -> responder.runGuarded(() -> next.accept(catalog)), this::sendError));
   }
 

@@ -27,7 +27,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -68,8 +67,7 @@ final class Session implements CommandHandler {
     } else if (hasRights(user) && isAccepted.test(state.getCatalog())) {
       respond.accept(true);
     } else {
-      state.loop.accounts.refreshAccounts(
-          responder.continueWith(catalog -> respond.accept(isAccepted.test(catalog))));
+      state.loop.accounts.checkLogin(isAccepted, responder.continueWith(respond));
     }
   }
 
@@ -225,18 +223,24 @@ final class Session implements CommandHandler {
       respond.accept(ResultColumns.NONE);
       return;
     }
-    Function<Catalog, ResultColumns> describe =
-        catalog ->
-            template.getPlan(catalog, new Object[template.getParameterCount()], state).columns();
+    Catalog catalog = state.getCatalog();
     ResultColumns columns;
     try {
-      columns = describe.apply(state.getCatalog());
+      columns =
+          template.getPlan(catalog, new Object[template.getParameterCount()], state).columns();
     } catch (DatabaseException e) {
       if (!CatalogCache.isStaleCatalogError(e)) {
         throw e;
       }
+      Predicate<Catalog> isNewer = other -> other.getGeneration() != catalog.getGeneration();
       state.refreshCatalog(
-          responder.continueWith(catalog -> respond.accept(describe.apply(catalog))));
+          isNewer,
+          responder.continueWith(refreshed -> {
+            if (!isNewer.test(refreshed)) {
+              throw e;
+            }
+            describeColumns(template, respond);
+          }));
       return;
     }
     respond.accept(columns);

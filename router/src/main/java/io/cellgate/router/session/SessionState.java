@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -121,8 +122,8 @@ final class SessionState implements StatementEnvironment, VariableReader {
     return server.catalogs.getCatalog();
   }
 
-  void refreshCatalog(Callback<Catalog> callback) {
-    server.catalogs.refresh(loop.cluster, loop.loop, callback);
+  void refreshCatalog(Predicate<Catalog> isSufficient, Callback<Catalog> callback) {
+    server.catalogs.refresh(loop.cluster, loop.loop, isSufficient, callback);
   }
 
   @Nullable String getDatabase() {

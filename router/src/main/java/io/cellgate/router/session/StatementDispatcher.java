@@ -88,7 +88,7 @@ final class StatementDispatcher {
     if (cached.hasDatabase(name)) {
       select.accept(cached);
     } else {
-      state.refreshCatalog(responder.continueWith(select));
+      state.refreshCatalog(catalog -> catalog.hasDatabase(name), responder.continueWith(select));
     }
   }
 

@@ -1,6 +1,7 @@
 package io.cellgate.sql.catalog;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.error.ClusterError;
@@ -15,6 +16,7 @@ import io.cellgate.sql.SqlError;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -23,6 +25,8 @@ import java.util.stream.IntStream;
  */
 public final class CatalogCache {
   private static final long PRIMARY_TIMEOUT_NANOS = SECONDS.toNanos(2);
+  private static final long REFRESH_TIMEOUT_NANOS = SECONDS.toNanos(5);
+  private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
   private static final int MAX_REPLICA_ATTEMPTS = 3;
   private static final List<ErrorCode> STALE_CATALOG_ERRORS =
       List.of(
@@ -51,12 +55,51 @@ public final class CatalogCache {
 
   /**
    * Reads the catalog from a primary, which has every acknowledged change. If none answers in time,
-   * reads it from replicas.
+   * reads it from replicas. Theirs can be 5 s old and so cannot prove that an object is missing: it
+   * is returned only if {@code isSufficient} accepts it. Otherwise both reads are repeated, until
+   * the refresh fails with {@link ClusterError#NO_PRIMARY}.
    */
-  public void refresh(Cluster cluster, EventLoop loop, Callback<Catalog> callback) {
+  public void refresh(
+      Cluster cluster,
+      EventLoop loop,
+      Predicate<Catalog> isSufficient,
+      Callback<Catalog> callback) {
+    refreshUntil(loop.nanoTime() + REFRESH_TIMEOUT_NANOS, cluster, loop, isSufficient, callback);
+  }
+
+  private void refreshUntil(
+      long deadlineNanoTime,
+      Cluster cluster,
+      EventLoop loop,
+      Predicate<Catalog> isSufficient,
+      Callback<Catalog> callback) {
+    Consumer<Catalog> onReplicaCatalog =
+        result -> {
+          if (isSufficient.test(result)) {
+            callback.onSuccess(result);
+          } else if (loop.nanoTime() - deadlineNanoTime < 0) {
+            loop.schedule(
+                RETRY_DELAY_NANOS,
+                () -> refreshUntil(deadlineNanoTime, cluster, loop, isSufficient, callback));
+          } else {
+            callback.onFailure(
+                ClusterError.NO_PRIMARY.toException(
+                    "Refused: the request does not match the replicas' schema or accounts, and no primary is reachable to check for a recent change"));
+          }
+        };
+    readFromPrimary(
+        cluster,
+        loop,
+        callback::onSuccess,
+        () ->
+            refreshFromReplicas(cluster, loop, Callback.of(onReplicaCatalog, callback::onFailure)));
+  }
+
+  private void readFromPrimary(
+      Cluster cluster, EventLoop loop, Consumer<Catalog> onCatalog, Runnable onUnavailable) {
     List<Integer> shards = chooseShards(cluster, loop, true, 1);
     if (shards.isEmpty()) {
-      refreshFromReplicas(cluster, loop, callback);
+      onUnavailable.run();
       return;
     }
     ShardSession session = cluster.beginTransaction(0, PRIMARY_TIMEOUT_NANOS);
@@ -67,11 +110,11 @@ public final class CatalogCache {
         Callback.of(
             result -> {
               timeout.cancel();
-              callback.onSuccess(result);
+              onCatalog.accept(result);
             },
             _ -> {
               timeout.cancel();
-              refreshFromReplicas(cluster, loop, callback);
+              onUnavailable.run();
             }));
   }
 

@@ -18,6 +18,7 @@ import io.cellgate.sql.catalog.CatalogPrograms;
 import io.cellgate.sql.program.PageLimits;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.testing.MemoryCluster;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -63,18 +64,52 @@ class SharedCatalogTest {
     List<Runnable> heldBatches = new ArrayList<>();
     MemoryCluster primaries = new MemoryCluster(3, CatalogPrograms::decode, heldBatches::add);
     Cluster cluster =
-        (Cluster)
-            Proxy.newProxyInstance(
-                getClass().getClassLoader(),
-                new Class<?>[] {Cluster.class},
-                (_, method, arguments) ->
-                    method.invoke(
-                        method.getName().equals("beginTransaction") ? primaries : database.cluster,
-                        arguments));
+        createCluster((_, method, arguments) ->
+            method.invoke(
+                method.getName().equals("beginTransaction") ? primaries : database.cluster,
+                arguments));
     database.loop.schedule(SECONDS.toNanos(3), () -> heldBatches.forEach(Runnable::run));
     Catalog catalog =
-        waitForResult(callback -> otherCache.refresh(cluster, database.loop, callback));
+        waitForResult(callback -> otherCache.refresh(cluster, database.loop, _ -> true, callback));
     assertThat(catalog.findTable("app", "t")).isNotNull();
+  }
+
+  @Test
+  void waitsForPrimaryWhenReplicasLackNewTable() {
+    database.run("CREATE TABLE t (a INT PRIMARY KEY)");
+    assertThat(refreshForTable(SECONDS.toNanos(1)).findTable("app", "t")).isNotNull();
+  }
+
+  @Test
+  void refusesInsteadOfReportingMissingTableWithoutPrimary() {
+    database.run("CREATE TABLE t (a INT PRIMARY KEY)");
+    assertThatThrownBy(() -> refreshForTable(SECONDS.toNanos(60)))
+        .hasMessageContaining("no primary is reachable");
+  }
+
+  /** The replicas have an empty catalog, and no primary is known for {@code delayNanos}. */
+  private Catalog refreshForTable(long delayNanos) {
+    MemoryCluster replicas = new MemoryCluster(3, CatalogPrograms::decode, database.loop::execute);
+    long primaryNanoTime = database.loop.nanoTime() + delayNanos;
+    Cluster cluster =
+        createCluster((_, method, arguments) -> {
+          if (method.getName().equals("findCopyId")
+              && (boolean) arguments[1]
+              && database.loop.nanoTime() < primaryNanoTime) {
+            return null;
+          }
+          return method.invoke(
+              method.getName().equals("openCut") ? replicas : database.cluster, arguments);
+        });
+    return waitForResult(callback ->
+        otherCache.refresh(
+            cluster, database.loop, catalog -> catalog.findTable("app", "t") != null, callback));
+  }
+
+  private Cluster createCluster(InvocationHandler handler) {
+    return (Cluster)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(), new Class<?>[] {Cluster.class}, handler);
   }
 
   @Test
@@ -177,7 +212,8 @@ class SharedCatalogTest {
   }
 
   private Catalog refreshOtherCache() {
-    return waitForResult(callback -> otherCache.refresh(database.cluster, database.loop, callback));
+    return waitForResult(
+        callback -> otherCache.refresh(database.cluster, database.loop, _ -> true, callback));
   }
 
   private <T> T waitForResult(Consumer<Callback<T>> operation) {
