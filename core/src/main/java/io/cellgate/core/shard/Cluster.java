@@ -33,4 +33,10 @@ public interface Cluster {
 
   /** Returns the id of the copy that a request to {@code shard} would use now, or null if none. */
   @Nullable String findCopyId(int shard, boolean primary);
+
+  /**
+   * Returns whether a site was lost or has returned within the last minute. A backlog is then
+   * expected to drain, so work should wait instead of being refused.
+   */
+  boolean isRecovering();
 }

@@ -125,6 +125,11 @@ public final class ClusterClient implements Cluster {
     return copyIndex < 0 ? null : getLinks(shard).getLink(copyIndex).getNodeId();
   }
 
+  @Override
+  public boolean isRecovering() {
+    return monitor.isRecovering();
+  }
+
   static DatabaseException createInterruptedError() {
     return ClusterError.INTERRUPTED.toException("Query execution was interrupted");
   }

@@ -44,10 +44,12 @@ public final class ClusterMonitor {
   private final int[] copyIndexByNode;
   private final @Nullable SiteTracker tracker;
   private final List<FailoverListener> failoverListeners = new CopyOnWriteArrayList<>();
+  private final SiteLossDetector siteLossDetector;
   private long updateCount;
   private volatile List<ShardRoute> routes;
   private volatile long siteCut;
   private volatile boolean hasAllReports;
+  private volatile boolean isRecovering;
   private volatile long resolveDelayNanos;
 
   public ClusterMonitor(
@@ -72,6 +74,7 @@ public final class ClusterMonitor {
             .mapToInt(node -> topology.getCopies(node.shard()).indexOf(node))
             .toArray();
     this.routes = computeRoutes();
+    this.siteLossDetector = new SiteLossDetector(topology, loop.nanoTime());
     this.tracker =
         topology.getTrackers(spec.site()).contains(spec)
             ? new SiteTracker(topology, spec.site(), loop, network, clock, this::recordReport)
@@ -127,6 +130,10 @@ public final class ClusterMonitor {
     return hasAllReports;
   }
 
+  boolean isRecovering() {
+    return isRecovering;
+  }
+
   ShardRoute getRoute(int shard) {
     return routes.get(shard);
   }
@@ -161,6 +168,7 @@ public final class ClusterMonitor {
     if (previousCut == 0 && siteCut > 0) {
       loop.schedule(FIRST_REPORTS_NANOS, () -> hasAllReports = true);
     }
+    isRecovering = siteLossDetector.checkRecovery(routes, loop.nanoTime());
     reportFailovers();
     if (tracker != null) {
       tracker.publish();

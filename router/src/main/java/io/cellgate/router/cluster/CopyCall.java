@@ -131,7 +131,9 @@ final class CopyCall {
     boolean answersAtOnce =
         alternative == Rank.LOCAL_REPLICA
             || (elapsedNanos >= REMOTE_HEDGE_DELAY_NANOS && alternative == Rank.REMOTE_REPLICA);
-    return answersAtOnce && outstandingCount == 1 && client.getRetryBudget().tryWithdraw();
+    return answersAtOnce
+        && outstandingCount == 1
+        && client.getRetryBudget().tryWithdrawHedge(elapsedNanos);
   }
 
   private void sendRequest(int copyIndex) {
@@ -164,6 +166,11 @@ final class CopyCall {
         && (failed.error().hasCode(ClusterError.NOT_FRESH)
             || failed.error().hasCode(ClusterError.OVERLOADED))) {
       refusal = failed;
+      if (failed.error().hasCode(ClusterError.OVERLOADED) && client.isRecovering()) {
+        // The copy's backlog is expected to drain, so the next check may ask it again.
+        triedMask &= ~(1 << copyIndex);
+        return;
+      }
     } else if (isCutFixed && reply instanceof Reply.TooOld) {
       refusal = reply;
     } else {
@@ -186,6 +193,7 @@ final class CopyCall {
       refuseCall();
     } else if (copyIndex >= 0) {
       if (!overloaded
+          || client.isRecovering()
           || (links.getRank(copyIndex, target.position()) == Rank.LOCAL_REPLICA
               && client.getRetryBudget().tryWithdraw())) {
         sendRequest(copyIndex);

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.EventLoop;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,12 +29,18 @@ final class AdmissionControl {
   private static final long BURST_NANOS = SECONDS.toNanos(2);
 
   /** Overload ends once no batch has exceeded the budget for this long. */
-  private static final long RECOVERY_NANOS = MILLISECONDS.toNanos(500);
+  private static final long OVERLOAD_END_NANOS = MILLISECONDS.toNanos(500);
 
   /** So few requests are not a queue, however long they take: a bulk INSERT exceeds the budget. */
   private static final int MIN_ADMITTED_COUNT = 8;
 
+  /** The budgets while the cluster recovers from a site's loss or return. Writes are shed first. */
+  private static final long RECOVERY_WRITE_BUDGET_NANOS = MILLISECONDS.toNanos(500);
+
+  private static final long RECOVERY_READ_BUDGET_NANOS = SECONDS.toNanos(2);
+
   private final EventLoop loop;
+  private final BooleanSupplier isClusterRecovering;
   private final Runnable finishBatchTask = this::finishBatch;
   private int batchRequestCount;
   private long batchStartNanoTime;
@@ -42,23 +49,31 @@ final class AdmissionControl {
   private long budgetNanos;
   private boolean isOverloaded;
 
-  AdmissionControl(EventLoop loop) {
+  AdmissionControl(EventLoop loop, BooleanSupplier isClusterRecovering) {
     this.loop = loop;
+    this.isClusterRecovering = isClusterRecovering;
   }
 
   /** Returns null if a statement or transaction may start, or else the error that refuses it. */
-  @Nullable DatabaseException findRefusal() {
+  @Nullable DatabaseException findRefusal(boolean writes) {
     if (++batchRequestCount == 1) {
       // Tasks run after all ready connections have been read.
       batchStartNanoTime = loop.nanoTime();
-      isOverloaded &= batchStartNanoTime - lastLongBatchNanoTime < RECOVERY_NANOS;
+      isOverloaded &= batchStartNanoTime - lastLongBatchNanoTime < OVERLOAD_END_NANOS;
       loop.execute(finishBatchTask);
     } else if (isOverloaded
         && batchRequestCount > MIN_ADMITTED_COUNT
-        && loop.nanoTime() - batchStartNanoTime > budgetNanos) {
+        && loop.nanoTime() - batchStartNanoTime > getBudgetNanos(writes)) {
       return ClusterError.OVERLOADED.toException("Refused: the router is overloaded");
     }
     return null;
+  }
+
+  private long getBudgetNanos(boolean writes) {
+    if (!isClusterRecovering.getAsBoolean()) {
+      return budgetNanos;
+    }
+    return writes ? RECOVERY_WRITE_BUDGET_NANOS : RECOVERY_READ_BUDGET_NANOS;
   }
 
   private void finishBatch() {

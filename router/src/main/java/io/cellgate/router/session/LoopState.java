@@ -25,7 +25,7 @@ final class LoopState {
   LoopState(SqlLoop sqlLoop, long clusterId, CatalogCache catalogs) {
     this.loop = sqlLoop.loop();
     this.cluster = sqlLoop.cluster();
-    this.admission = new AdmissionControl(loop);
+    this.admission = new AdmissionControl(loop, cluster::isRecovering);
     this.clusterId = clusterId;
     this.accounts = new AccountRefresher(loop, cluster, catalogs);
   }

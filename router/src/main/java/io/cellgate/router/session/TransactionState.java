@@ -285,7 +285,7 @@ final class TransactionState {
 
   private ShardSession openSession(boolean writes, Catalog catalog) {
     // Not at BEGIN: a client that pipelines its statements would then run them under autocommit.
-    DatabaseException refusal = state.loop.admission.findRefusal();
+    DatabaseException refusal = state.loop.admission.findRefusal(writes);
     SessionSettings settings = state.getSettings();
     Cluster cluster = state.loop.cluster;
     minPosition = Math.max(state.getPosition(), catalog.getPosition());

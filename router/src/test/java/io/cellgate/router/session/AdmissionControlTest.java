@@ -11,7 +11,9 @@ import org.junit.jupiter.api.Test;
 
 class AdmissionControlTest {
   private final TestLoop loop = new TestLoop();
-  private final AdmissionControl admission = new AdmissionControl(loop);
+  private boolean isClusterRecovering;
+  private boolean writes;
+  private final AdmissionControl admission = new AdmissionControl(loop, () -> isClusterRecovering);
 
   @Test
   void absorbsABurstThenLimitsEachBatchToItsBudget() {
@@ -48,11 +50,22 @@ class AdmissionControlTest {
     assertThat(runBatch(50, 5)).isEqualTo(50);
   }
 
+  @Test
+  void queuesLongerAfterASiteLossAndShedsWritesFirst() {
+    isClusterRecovering = true;
+    for (int batch = 0; batch < 10; batch++) {
+      assertThat(runBatch(300, 5)).isEqualTo(300);
+    }
+    assertThat(runBatch(1000, 5)).isEqualTo(401);
+    writes = true;
+    assertThat(runBatch(300, 5)).isEqualTo(101);
+  }
+
   /** Returns the number of admitted requests. A refusal takes no time. */
   private int runBatch(int requestCount, long millisPerRequest) {
     int admittedCount = 0;
     for (int request = 0; request < requestCount; request++) {
-      DatabaseException refusal = admission.findRefusal();
+      DatabaseException refusal = admission.findRefusal(writes);
       if (refusal == null) {
         admittedCount++;
         loop.advanceTime(MILLISECONDS.toNanos(millisPerRequest));

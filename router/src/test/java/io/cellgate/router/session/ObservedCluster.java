@@ -55,6 +55,11 @@ final class ObservedCluster implements Cluster {
   }
 
   @Override
+  public boolean isRecovering() {
+    return false;
+  }
+
+  @Override
   public int getShardCount() {
     return cluster.getShardCount();
   }

@@ -68,6 +68,11 @@ public final class MemoryCluster implements Cluster {
   }
 
   @Override
+  public boolean isRecovering() {
+    return false;
+  }
+
+  @Override
   public int getShardCount() {
     return shards.size();
   }

@@ -1,0 +1,67 @@
+package io.cellgate.router.cluster;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellgate.core.topology.NodeSpec;
+import io.cellgate.core.topology.Topology;
+import io.cellgate.router.cluster.ShardRoute.Rank;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class SiteLossDetectorTest {
+  private static final List<NodeSpec> COPIES =
+      Stream.of("a0", "a1", "b0", "b1", "c0")
+          .map(id -> new NodeSpec(id, id.substring(0, 1), 0, "localhost", 0))
+          .toList();
+
+  private final SiteLossDetector detector =
+      new SiteLossDetector(new Topology(1, 1, COPIES, List.of()), 0);
+  private long nowMillis;
+
+  @BeforeEach
+  void finishStartUp() {
+    assertThat(checkForMillis(2000)).isTrue();
+    assertThat(checkForMillis(60_000)).isFalse();
+  }
+
+  @Test
+  void lossAndReturnEachStartALimitedRecovery() {
+    assertThat(checkForMillis(1200, "b0", "b1")).isTrue();
+    assertThat(checkForMillis(59_000, "b0", "b1")).isTrue();
+    assertThat(checkForMillis(2000, "b0", "b1")).isFalse();
+    assertThat(checkForMillis(1200)).isTrue();
+    assertThat(checkForMillis(61_000)).isFalse();
+  }
+
+  @Test
+  void shortStallsAreNoSiteLoss() {
+    for (int stall = 0; stall < 5; stall++) {
+      assertThat(checkForMillis(600, "b0", "b1")).isFalse();
+      assertThat(checkForMillis(400)).isFalse();
+    }
+  }
+
+  @Test
+  void lossOfHalfOfASiteIsNoSiteLoss() {
+    assertThat(checkForMillis(5000, "b0")).isFalse();
+  }
+
+  /** Returns the result of the last check. */
+  private boolean checkForMillis(long millis, String... silentIds) {
+    List<ShardRoute.Copy> copies =
+        COPIES.stream()
+            .map(copy -> List.of(silentIds).contains(copy.id()) ? Rank.SILENT : Rank.LOCAL_REPLICA)
+            .map(rank -> new ShardRoute.Copy(1, rank, rank))
+            .toList();
+    boolean isRecovering = false;
+    for (long endMillis = nowMillis + millis; nowMillis < endMillis; nowMillis += 20) {
+      isRecovering =
+          detector.checkRecovery(
+              List.of(new ShardRoute(0, copies)), MILLISECONDS.toNanos(nowMillis));
+    }
+    return isRecovering;
+  }
+}
