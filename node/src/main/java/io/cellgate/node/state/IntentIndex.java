@@ -33,12 +33,22 @@ public final class IntentIndex {
   private final SequencedSet<Intent> unindexed = new LinkedHashSet<>();
 
   public void add(Intent intent) {
-    unindexed.add(intent);
+    if (isLarge(intent)) {
+      largeIntents.add(intent);
+    } else {
+      unindexed.add(intent);
+    }
+  }
+
+  private static boolean isLarge(Intent intent) {
+    return intent.getWrites().size() > MAX_INDEXED_WRITES;
   }
 
   /** Removes {@code intent}, which is the oldest on each of its keys, and notifies its waiters. */
   public void remove(Intent intent) {
-    if (!unindexed.remove(intent)) {
+    if (isLarge(intent)) {
+      largeIntents.remove(intent);
+    } else if (!unindexed.remove(intent)) {
       for (Write write : intent.getWrites()) {
         entriesByKey.computeIfPresent(
             write.key(),

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.storage.Write;
+import java.util.AbstractList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -52,6 +54,30 @@ class IntentIndexTest {
 
     assertThat(index.findBlocking(intent.getWrites().getFirst().key(), 10)).isNull();
     assertThat(notified).isTrue();
+  }
+
+  @Test
+  void aSearchDoesNotVisitEveryWriteOfALargeIntent() {
+    AtomicInteger visitCount = new AtomicInteger();
+    List<Write> writes =
+        new AbstractList<>() {
+          @Override
+          public Write get(int key) {
+            visitCount.incrementAndGet();
+            return new Write(encodeKey(key), null);
+          }
+
+          @Override
+          public int size() {
+            return IntentIndex.MAX_INDEXED_WRITES + 1;
+          }
+        };
+    Intent intent = new Intent(writes, 10, Intent.UNDECIDED, 0);
+    index.add(intent);
+
+    assertThat(index.findBlocking(encodeKey(7), 10)).isSameAs(intent);
+    index.remove(intent);
+    assertThat(visitCount).hasValueLessThan(20);
   }
 
   private Intent addIntent(long position, long commitPosition, int writeCount) {
