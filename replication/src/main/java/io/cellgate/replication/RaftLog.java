@@ -222,11 +222,6 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
-  public long getUncommittedBytes() {
-    return consensus.getUncommittedBytes();
-  }
-
-  @Override
   public LogEntry getCommittedEntry(long index) {
     return copy.pullEntry(index);
   }

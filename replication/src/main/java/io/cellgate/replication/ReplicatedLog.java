@@ -42,9 +42,6 @@ public interface ReplicatedLog {
   /** Returns the last entry that is known to be committed and that this copy holds. */
   EntryId getCommitted();
 
-  /** Returns the payload bytes that this primary has appended and not yet committed. */
-  long getUncommittedBytes();
-
   /** Returns the entry {@code index}, which is committed and above the compacted prefix. */
   LogEntry getCommittedEntry(long index);
 

@@ -250,10 +250,6 @@ public final class Consensus {
     return follower == null ? -1 : follower.primaryIndex;
   }
 
-  public long getUncommittedBytes() {
-    return primary == null ? 0 : primary.getUncommittedBytes();
-  }
-
   /** Returns whether an image that ends at {@code last}, sent in {@code term}, may be installed. */
   public boolean acceptsSnapshot(long term, EntryId last) {
     return primary == null

@@ -10,7 +10,6 @@ import io.cellgate.replication.ReplicatedLog;
 import io.cellgate.replication.ReplicationOptions;
 import io.cellgate.replication.consensus.RaftMessage.Acknowledgement;
 import io.cellgate.replication.consensus.RaftMessage.Rejection;
-import io.cellgate.replication.log.ByteWindow;
 import io.cellgate.replication.log.EntryLog;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -44,7 +43,6 @@ final class Primary {
   private final BatchIntervals batchIntervals;
   private final Quorum matchIndexes;
   private final Quorum leaseTimes;
-  private final ByteWindow uncommitted = new ByteWindow();
   private long leaseExpiry = Long.MIN_VALUE;
   private long quorumDeadline;
   private long lastAppendTime;
@@ -89,7 +87,6 @@ final class Primary {
       commitStallTime = now + COMMIT_STALL_NANOS;
     }
     log.append(entry);
-    uncommitted.add(entry.index(), payload.length);
     lastAppendTime = now;
     lastProgressTime = now;
     entryRequested = false;
@@ -140,7 +137,6 @@ final class Primary {
     long commitIndex = limitCommit(matchIndexes.getValue());
     if (commitIndex > copy.getCommitted().index()) {
       commitStallTime = now + COMMIT_STALL_NANOS;
-      uncommitted.removeThrough(commitIndex);
     }
     copy.commitThrough(commitIndex);
 
@@ -232,10 +228,6 @@ final class Primary {
   boolean isBlockedByOwnDisk() {
     return copy.host.isDiskStalled()
         && matchIndexes.getValueAssuming(copy.index, Quorum.NONE) > log.getDurable().index();
-  }
-
-  long getUncommittedBytes() {
-    return uncommitted.getBytes();
   }
 
   /** Returns the lowest index after which a running follower still needs the log. */

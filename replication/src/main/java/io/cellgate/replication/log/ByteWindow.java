@@ -3,7 +3,7 @@ package io.cellgate.replication.log;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
-/** Sums the bytes of log entries that have not yet passed some stage, such as fsync or commit. */
+/** Sums the bytes of log entries that have not yet passed some stage, such as fsync. */
 public final class ByteWindow {
   private record Span(long lastIndex, long bytes) {}
 

@@ -88,11 +88,6 @@ final class ObservedLog implements ReplicatedLog {
   }
 
   @Override
-  public long getUncommittedBytes() {
-    return log.getUncommittedBytes();
-  }
-
-  @Override
   public void compactThrough(EntryId entry) {
     log.compactThrough(entry);
   }

@@ -86,7 +86,7 @@ final class FailoverTest {
     SimulatedCopy primary = shard.getCopy(0);
     Cancellable partition = shard.isolate(shard.getCopies(0, 1));
     EntryId uncommitted = shard.write(primary, 100);
-    assertThat(primary.log.getUncommittedBytes()).isEqualTo(100);
+    assertThat(primary.log.getCommitted().index()).isLessThan(uncommitted.index());
     assertThat(shard.waitUntil("lease expiry", () -> !primary.log.hasLease())).isLessThan(800);
     shard.waitUntil("a step-down", () -> !primary.stateMachine.isPrimary());
     shard.runFor(1000);

@@ -39,7 +39,6 @@ final class ReplicationTest {
     }
     assertThat(waitUntilCommitted(primary, shard.writes.getLast().position())).isLessThan(50);
     assertThat(primary.getCounter("replication_log_syncs_total") - syncCount).isLessThan(4);
-    assertThat(primary.log.getUncommittedBytes()).isZero();
   }
 
   @Test
