@@ -49,10 +49,11 @@ def measure(writer, readers, keys, label):
             commit_millis.append(run_timed(writer, "COMMIT"))
         writer.execute("SELECT @@position_token")
         reader = readers[sample % len(readers)]
+        key = keys[sample % len(keys)]
         query = "SELECT /*+ POSITION_TOKEN(%s) */ version FROM commit_latency WHERE id = %s"
-        read_millis.append(run_timed(reader, query, [writer.fetchone()[0], keys[0]]))
+        read_millis.append(run_timed(reader, query, [writer.fetchone()[0], key]))
         version = reader.fetchone()
-        writer.execute("SELECT version FROM commit_latency WHERE id = %s", [keys[0]])
+        writer.execute("SELECT version FROM commit_latency WHERE id = %s", [key])
         assert writer.fetchone() == version, "the token read missed the write"
     print_percentiles(f"commit, {label}", commit_millis)
     print_percentiles("  token read in any site", read_millis)

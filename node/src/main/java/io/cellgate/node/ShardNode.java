@@ -303,6 +303,10 @@ public final class ShardNode {
       switch (Request.readFrom(message)) {
         case Request.Pinned request -> reads.submit(call, request);
         case Request.ForFrozenCut request -> frozenReads.handle(call, request, primary != null);
+        case Request.Committed committed ->
+            state.recordCommit(committed.commitId(), committed.commitPosition());
+        case Request.InDoubt _ ->
+            call.fail(ClusterError.INTERNAL, "InDoubt is a request to a router, not to a node");
         case Request.ForPrimary request -> {
           if (primary == null) {
             call.reply(new Reply.Unavailable(false));

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.KeyRange;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.NavigableMap;
 import java.util.function.Supplier;
@@ -37,7 +38,12 @@ public final class MergeCursor implements Cursor {
   /** Lays the part of {@code writes} that is in {@code range} over {@code base}. */
   public static Cursor merge(
       Cursor base, NavigableMap<byte[], Write> writes, KeyRange range, boolean descending) {
-    Iterator<Write> remaining = range.selectFrom(writes, descending).values().iterator();
+    return merge(base, range.selectFrom(writes, descending).values(), descending);
+  }
+
+  /** Lays {@code writes}, which are in the order of the scan, over {@code base}. */
+  public static Cursor merge(Cursor base, Collection<Write> writes, boolean descending) {
+    Iterator<Write> remaining = writes.iterator();
     return merge(base, () -> remaining.hasNext() ? remaining.next() : null, descending);
   }
 

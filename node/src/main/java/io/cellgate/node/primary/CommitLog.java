@@ -1,5 +1,7 @@
 package io.cellgate.node.primary;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.cellgate.core.codec.ByteKey;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.node.service.Call;
@@ -29,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * what is appended but not applied, and answers only from applied entries.
  */
 final class CommitLog {
+  /** From a PREPARE to the closure that covers its transaction's other PREPAREs in this site. */
+  private static final long CLOSURE_DELAY_NANOS = MILLISECONDS.toNanos(10);
+
   /** Work that waits for the entry {@code index} to be applied. */
   private record Continuation(long index, long sequence, Runnable onApplied, Runnable onDeposed) {}
 
@@ -124,8 +129,18 @@ final class CommitLog {
       transaction.owner.connection = null;
       unresolved.put(id, new Unresolved(transaction.owner, writeSet.writes(), entry.position()));
       prepares.increment();
+      context.loop().schedule(CLOSURE_DELAY_NANOS, this::requestRecentClosure);
+      whenApplied(entry.index(), this::requestRecentClosure, () -> {});
     }
     replyWithOutcome(call, id);
+  }
+
+  /**
+   * A commit position is that of the last PREPARE on any shard, and a token read at it would wait a
+   * round trip for this shard to close it. A shard that has a recent entry sends nothing.
+   */
+  private void requestRecentClosure() {
+    context.log().requestClosure(context.clock().getPosition() - CLOSURE_DELAY_NANOS / 2);
   }
 
   private @Nullable String findObstacle(OpenTransaction transaction, TransactionId id) {

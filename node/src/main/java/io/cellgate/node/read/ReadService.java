@@ -12,10 +12,12 @@ import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.node.service.Call;
 import io.cellgate.node.service.NodeContext;
 import io.cellgate.node.state.FreshnessProofs;
+import io.cellgate.node.state.Intent;
 import io.cellgate.node.state.ShardState;
 import io.cellgate.node.state.Suspension;
 import io.cellgate.storage.Version;
 import io.cellgate.transport.protocol.KeyChange;
+import io.cellgate.transport.protocol.NodeLink;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.Request.Pin;
@@ -23,6 +25,7 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -32,7 +35,7 @@ import java.util.concurrent.atomic.LongAdder;
  * <ol>
  *   <li>C is at most its closed position, and within its history;
  *   <li>it holds a young enough freshness proof whose floor is at most C;
- *   <li>no key that the program reads is in doubt at or below C;
+ *   <li>no key that the program reads has a PREPARE at or below C whose outcome it does not know;
  *   <li>if more pages follow, which are not checked again, nothing is in doubt at or below the
  *       floor.
  * </ol>
@@ -47,6 +50,9 @@ public final class ReadService {
   private static final long RETRY_HEADROOM_NANOS = MILLISECONDS.toNanos(250);
 
   private static final int MAX_LISTED_CHANGES = 8192;
+
+  /** A lookup asks every participant, so a read of a wider transaction waits for its RESOLVE. */
+  private static final int MAX_LOOKUP_PARTICIPANTS = 16;
 
   /** A pinned request. While it waits it holds no thread, only entries in the two sets. */
   private static final class PendingRead {
@@ -169,7 +175,36 @@ public final class ReadService {
                     waiting.remove(read);
                     enqueueRead(read);
                   });
+          requestOutcome(read, suspension.getIntent());
         }
+      }
+    }
+  }
+
+  /**
+   * Asks the router of {@code read} to look for the other PREPAREs, which is faster than RESOLVE.
+   */
+  private void requestOutcome(PendingRead read, Intent intent) {
+    long position = read.request.pin().position();
+    if (!(read.request instanceof Request.Read)
+        || !intent.isUndecidedAt(position)
+        || !intent.raiseLookupPosition(position)) {
+      return;
+    }
+    for (ShardState.Prepared prepared : state.getPrepared()) {
+      List<Integer> participants = prepared.command().participants();
+      if (prepared.intent().equals(intent) && participants.size() <= MAX_LOOKUP_PARTICIPANTS) {
+        NodeLink.writeFrame(
+            read.call.connection(),
+            NodeLink.ONE_WAY,
+            context.clock(),
+            new Request.InDoubt(
+                prepared.command().id(),
+                participants,
+                context.spec().id(),
+                context.spec().shard(),
+                intent.getPosition(),
+                position));
       }
     }
   }
@@ -206,6 +241,10 @@ public final class ReadService {
         sendRows(call, reply);
       }
       case Request.GetChanges changes -> call.reply(listChanges(changes.knownPosition(), floor));
+      case Request.GetOutcome lookup ->
+          call.reply(
+              Objects.requireNonNullElse(
+                  state.findOutcome(lookup.commitId()), Reply.Outcome.FORGOTTEN));
       case Request.GetLogIndex _ ->
           call.reply(new Reply.Reached(state.getVersions().findLogIndex(position)));
       case Request.Freeze freeze -> {

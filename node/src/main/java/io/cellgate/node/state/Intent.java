@@ -19,9 +19,12 @@ public final class Intent {
 
   private final List<Write> writes;
   private final long position;
-  private final long commitPosition;
   private final long dependencyIndex;
   private final Set<Runnable> waiters = new LinkedHashSet<>();
+  private long commitPosition;
+
+  /** The highest cut at which a router was asked to look up the outcome. */
+  private long lookupPosition;
 
   /**
    * Creates an intent.
@@ -42,18 +45,28 @@ public final class Intent {
     return writes;
   }
 
-  @Nullable Write findWrite(byte[] key) {
+  public @Nullable Write findWrite(byte[] key) {
     int index = searchKey(key);
     return index < 0 ? null : writes.get(index);
   }
 
   /** Returns the first write that a scan of {@code range} meets, or null. */
   @Nullable Write findFirstWrite(KeyRange range, boolean descending) {
-    int found = searchKey(descending ? range.end() : range.start());
-    int index = (found < 0 ? -found - 1 : found) - (descending ? 1 : 0);
-    return index >= 0 && index < writes.size() && range.contains(writes.get(index).key())
-        ? writes.get(index)
-        : null;
+    List<Write> selected = selectWrites(range, descending);
+    return selected.isEmpty() ? null : selected.getFirst();
+  }
+
+  /** Returns a view of the writes in {@code range}, in the order of a scan. */
+  public List<Write> selectWrites(KeyRange range, boolean descending) {
+    int startIndex = findCeilingIndex(range.start());
+    List<Write> selected =
+        writes.subList(startIndex, Math.max(startIndex, findCeilingIndex(range.end())));
+    return descending ? selected.reversed() : selected;
+  }
+
+  private int findCeilingIndex(byte[] key) {
+    int index = searchKey(key);
+    return index < 0 ? ~index : index;
   }
 
   private int searchKey(byte[] key) {
@@ -68,17 +81,43 @@ public final class Intent {
     return commitPosition;
   }
 
+  /** Returns whether the writes are known to be in the cut {@code cutPosition}. */
+  public boolean isCommittedAt(long cutPosition) {
+    return commitPosition != UNDECIDED && commitPosition <= cutPosition;
+  }
+
+  /** Returns whether the writes may or may not be in the cut {@code cutPosition}. */
+  public boolean isUndecidedAt(long cutPosition) {
+    return commitPosition == UNDECIDED && position <= cutPosition;
+  }
+
+  void markCommitted(long newCommitPosition) {
+    commitPosition = newCommitPosition;
+    notifyWaiters();
+  }
+
+  /** Returns whether no earlier call passed a cut as high as {@code cutPosition}. */
+  public boolean raiseLookupPosition(long cutPosition) {
+    boolean raised = cutPosition > lookupPosition;
+    lookupPosition = Math.max(lookupPosition, cutPosition);
+    return raised;
+  }
+
   public long getDependencyIndex() {
     return dependencyIndex;
   }
 
-  /** Runs {@code waiter} when this intent is removed. It must only schedule work. */
+  /**
+   * Runs {@code waiter} once, when this intent is removed or decided. It must only schedule work.
+   */
   public Cancellable addWaiter(Runnable waiter) {
     waiters.add(waiter);
     return () -> waiters.remove(waiter);
   }
 
   void notifyWaiters() {
-    List.copyOf(waiters).forEach(Runnable::run);
+    List<Runnable> notified = List.copyOf(waiters);
+    waiters.clear();
+    notified.forEach(Runnable::run);
   }
 }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.SequencedSet;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Intents by key, so that an undecided write blocks its own rows and not its shard. */
@@ -89,9 +90,14 @@ public final class IntentIndex {
 
   /** Returns the first entry at or below {@code position} that a scan of {@code range} meets. */
   @Nullable Entry findBlocking(KeyRange range, boolean descending, long position) {
+    return findBlocking(range, descending, intent -> intent.getPosition() <= position);
+  }
+
+  private @Nullable Entry findBlocking(
+      KeyRange range, boolean descending, Predicate<Intent> isBlocking) {
     Entry first = null;
     for (Deque<Entry> entries : range.selectFrom(getEntriesByKey(), descending).values()) {
-      if (entries.getFirst().intent().getPosition() <= position) {
+      if (isBlocking.test(entries.getFirst().intent())) {
         first = entries.getFirst();
         break;
       }
@@ -99,8 +105,7 @@ public final class IntentIndex {
     for (Intent intent : largeIntents) {
       KeyRange remaining =
           first == null ? range : range.getPartThrough(first.write().key(), descending);
-      Write write =
-          intent.getPosition() <= position ? intent.findFirstWrite(remaining, descending) : null;
+      Write write = isBlocking.test(intent) ? intent.findFirstWrite(remaining, descending) : null;
       if (write != null) {
         first = new Entry(intent, write);
       }
@@ -126,7 +131,15 @@ public final class IntentIndex {
 
   /** Returns {@code cursor}, made to throw {@link Suspension} once it reaches such an intent. */
   public Cursor guard(Cursor cursor, KeyRange range, boolean descending, long position) {
-    Entry blocking = findBlocking(range, descending, position);
+    return guard(cursor, range, descending, intent -> intent.getPosition() <= position);
+  }
+
+  /**
+   * Like the other overload, for the oldest intent on each key if {@code isBlocking} accepts it.
+   */
+  public Cursor guard(
+      Cursor cursor, KeyRange range, boolean descending, Predicate<Intent> isBlocking) {
+    Entry blocking = findBlocking(range, descending, isBlocking);
     if (blocking == null) {
       return cursor;
     }

@@ -158,6 +158,18 @@ public final class ShardState {
     }
   }
 
+  /**
+   * Lets reads at a cut pass the PREPARE of {@code id}, which is known to be committed, before its
+   * RESOLVE is applied. This is soft state: the resolved position waits for the log.
+   */
+  public void recordCommit(TransactionId id, long commitPosition) {
+    Prepared transaction = prepared.get(id);
+    if (transaction != null) {
+      proofs.recordResolvedCommit(transaction.intent().getPosition(), commitPosition);
+      transaction.intent().markCommitted(commitPosition);
+    }
+  }
+
   private void addPrepared(long position, Command.Prepare prepare) {
     Intent intent = new Intent(prepare.writeSet().writes(), position, Intent.UNDECIDED, 0);
     inDoubt.add(intent);

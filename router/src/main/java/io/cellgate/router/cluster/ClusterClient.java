@@ -207,6 +207,8 @@ public final class ClusterClient implements Cluster {
       if (holder != null) {
         holder.onProbe(probe);
       }
+    } else if (request instanceof Request.InDoubt inDoubt) {
+      new OutcomeLookup(this, inDoubt).start();
     }
   }
 }

@@ -150,6 +150,21 @@ final class CommitScenarioTest extends Scenario {
     assertFailedWith(run("b", planRead(Mode.CUT, X).withToken(token)), ClusterError.NOT_FRESH);
   }
 
+  @ParameterizedTest
+  @CsvSource({"a, a", "a, b", "a, c", "b, a", "b, c", "c, a", "c, b"})
+  void tokenReadNeedsNoRoundTripAndNoResolve(String writerSite, String readerSite) {
+    getRouter(writerSite).setResolveDelay(SECONDS.toNanos(7));
+    run(readerSite, planRead(Mode.CUT, X, Y));
+    SessionRecord write = start(writerSite, planWrite(X, Y));
+    while (!write.isFinished()) {
+      runForMillis(1);
+    }
+    SessionRecord read = run(readerSite, planRead(Mode.CUT, X, Y).withToken(write.getPosition()));
+
+    assertThat(countSeenWrites(read)).containsExactly(1, 1);
+    assertThat(getDurationMillis(read)).isLessThan(20);
+  }
+
   @Test
   void pagedScanDoesNotSkipAnOldCommitThatResolvesAboveItsCut() {
     Row lastRow = new Row(0, 8);

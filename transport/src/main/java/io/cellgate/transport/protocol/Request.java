@@ -31,6 +31,9 @@ public sealed interface Request extends Message {
           new ReadFrozenChunk(reader.readLong(), reader.readBoolean(), reader.readBytes());
       case GetLogIndex.TAG -> new GetLogIndex(Pin.readFrom(reader));
       case GetChanges.TAG -> new GetChanges(Pin.readFrom(reader), reader.readLong());
+      case GetOutcome.TAG -> new GetOutcome(Pin.readFrom(reader), TransactionId.readFrom(reader));
+      case InDoubt.TAG -> InDoubt.readFields(reader);
+      case Committed.TAG -> new Committed(TransactionId.readFrom(reader), reader.readLong());
       case Execute.TAG -> Execute.readFields(reader);
       case Commit.TAG ->
           new Commit(
@@ -216,6 +219,63 @@ public sealed interface Request extends Message {
     public void writeTo(ByteWriter writer) {
       pin.writeTo(writer.writeByte(TAG));
       writer.writeLong(knownPosition);
+    }
+  }
+
+  /**
+   * Asks any copy for its applied record of a commit, and logs nothing. Answered by {@link
+   * Reply.Outcome}, which is FORGOTTEN if the copy has no record at the pinned cut.
+   */
+  record GetOutcome(Pin pin, TransactionId commitId) implements Pinned {
+    static final int TAG = 40;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      pin.writeTo(writer.writeByte(TAG));
+      commitId.writeTo(writer);
+    }
+  }
+
+  /**
+   * Tells a router that its read at the cut {@code position} waits for a PREPARE on {@code shard}.
+   * Not answered, but the router may send {@link Committed} to {@code nodeId}.
+   */
+  record InDoubt(
+      TransactionId commitId,
+      List<Integer> participants,
+      String nodeId,
+      int shard,
+      long preparePosition,
+      long position)
+      implements Request {
+    static final int TAG = 41;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      commitId.writeTo(writer.writeByte(TAG));
+      writer.writeList(participants, (participant, output) -> output.writeVarInt(participant));
+      writer.writeString(nodeId).writeVarInt(shard).writeLong(preparePosition).writeLong(position);
+    }
+
+    private static InDoubt readFields(ByteReader reader) {
+      return new InDoubt(
+          TransactionId.readFrom(reader),
+          reader.readList(ByteReader::readVarInt),
+          reader.readString(),
+          reader.readVarInt(),
+          reader.readLong(),
+          reader.readLong());
+    }
+  }
+
+  /** Tells any copy that every PREPARE of {@code commitId} is committed. Not answered. */
+  record Committed(TransactionId commitId, long commitPosition) implements Request {
+    static final int TAG = 42;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      commitId.writeTo(writer.writeByte(TAG));
+      writer.writeLong(commitPosition);
     }
   }
 
