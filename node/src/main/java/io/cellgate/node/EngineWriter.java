@@ -3,9 +3,11 @@ package io.cellgate.node;
 import io.cellgate.node.primary.PrimaryTerm;
 import io.cellgate.node.service.NodeContext;
 import io.cellgate.node.state.ShardState;
+import io.cellgate.node.state.StateTransfer;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.storage.Engine;
+import io.cellgate.storage.Eviction;
 import io.cellgate.storage.VersionStore;
 import java.io.UncheckedIOException;
 import java.util.function.LongSupplier;
@@ -20,11 +22,15 @@ final class EngineWriter {
   /** Evicting in steps this far apart merges the writes to hot keys and spares an idle node. */
   private static final int EVICTIONS_PER_HISTORY = 8;
 
+  /** An eviction larger than this many full log entries is written off the event loop. */
+  private static final int MAX_INLINE_ENTRIES = 4;
+
   private static final long MAX_UNFLUSHED_LOG_BYTES = 256 << 20;
 
   private final NodeContext context;
   private final Engine engine;
   private final LongSupplier evictionLimit;
+  private final StateTransfer transfer;
   private long evictionTarget;
   private boolean evicting;
   private boolean flushing;
@@ -32,7 +38,9 @@ final class EngineWriter {
   private long unflushedLogBytes;
 
   /** While memory allows, no history above {@code evictionLimit} is evicted. */
-  EngineWriter(NodeContext context, Engine engine, LongSupplier evictionLimit) {
+  EngineWriter(
+      NodeContext context, Engine engine, StateTransfer transfer, LongSupplier evictionLimit) {
+    this.transfer = transfer;
     this.evictionLimit = evictionLimit;
     this.context = context;
     this.engine = engine;
@@ -67,10 +75,39 @@ final class EngineWriter {
   }
 
   private void evictStep() {
-    evicting = context.state().evictThrough(evictionTarget);
+    evicting = evictThrough(evictionTarget);
     if (evicting) {
       context.loop().executeAfterIo(this::evictStep);
     }
+  }
+
+  /**
+   * Does a bounded part of moving the history through {@code position}; true if more may follow.
+   */
+  private boolean evictThrough(long position) {
+    VersionStore versions = context.state().getVersions();
+    if (versions.releaseStored()) {
+      return true;
+    }
+    Eviction eviction = transfer.isInstalling() ? null : context.state().startEviction(position);
+    if (eviction == null) {
+      return false;
+    }
+    if (eviction.getMemoryBytes() <= (long) MAX_INLINE_ENTRIES * context.limits().maxEntryBytes()) {
+      versions.finishEviction(eviction, eviction.tryWrite());
+      return versions.releaseStored();
+    }
+    context
+        .loop()
+        .executeBlocking(
+            eviction::tryWrite,
+            written -> {
+              versions.finishEviction(eviction, written);
+              if (written && !evicting) {
+                evictStep();
+              }
+            });
+    return false;
   }
 
   /** Returns whether history that should have left memory fills it, so that applying must wait. */
@@ -82,7 +119,7 @@ final class EngineWriter {
 
   /** Evicts one step of a backlog, and returns whether there was one and the engine accepted it. */
   boolean evictBacklog() {
-    return isBacklogged() && context.state().evictThrough(getHistoryStart());
+    return isBacklogged() && evictThrough(getHistoryStart());
   }
 
   private long getHistoryStart() {

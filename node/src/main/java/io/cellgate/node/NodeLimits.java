@@ -11,6 +11,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * @param historyBytes recent versions in memory; above it bulk writes wait, above twice it all do.
  *     The row cache and the unanswered requests may each use as much again
  * @param maxTransactionBytes one transaction's writes and locks on this shard, as held in memory
+ * @param maxEntryBytes a larger commit or PREPARE is logged as several entries
  * @param outcomeRetentionNanos the least time for which a commit's outcome can be asked for
  * @param inDoubtTimeoutNanos how long a participant waits for RESOLVE before it asks the others
  * @param flushIntervalNanos how often the engine is flushed, which lets the log be truncated
@@ -20,6 +21,7 @@ public record NodeLimits(
     long maxPinnedHistoryNanos,
     long historyBytes,
     long maxTransactionBytes,
+    int maxEntryBytes,
     int maxWaitingReads,
     int maxFrozenCuts,
     long outcomeRetentionNanos,
@@ -33,6 +35,7 @@ public record NodeLimits(
         SECONDS.toNanos(60),
         maxHeapBytes / 8,
         Math.min(64 << 20, maxHeapBytes / 8),
+        256 << 10,
         32_768,
         64,
         SECONDS.toNanos(20),

@@ -90,7 +90,7 @@ public final class ShardNode {
     this.frozenReads =
         new FrozenReads(
             context, frozenCuts, reads, engine, topology.getCopies(spec.shard()), network);
-    this.engineWriter = new EngineWriter(context, engine, frozenCuts::getEvictionLimit);
+    this.engineWriter = new EngineWriter(context, engine, transfer, frozenCuts::getEvictionLimit);
     this.reporter = new CopyReporter(context, () -> !draining && reads.isReadable());
     this.requestMemory = new RequestMemory(limits.historyBytes());
     network.listen(Service.SHARD, RequestHandler::new);
@@ -178,8 +178,8 @@ public final class ShardNode {
       }
     }
     // While the history is over its limit, almost every entry makes a new backlog.
-    if (!transfer.isInstalling() && engineWriter.evictBacklog()) {
-      scheduleApply();
+    if (!transfer.isInstalling() && engineWriter.evictBacklog() && !applyScheduled) {
+      continueApplyLater();
     }
     if (state.applyClosure(log.getClosure()) || entryCount > 0) {
       reads.onProgress();

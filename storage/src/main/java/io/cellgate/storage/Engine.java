@@ -13,7 +13,8 @@ import java.util.List;
  */
 public interface Engine extends KeyValueReader, AutoCloseable {
   /**
-   * Applies {@code writes} in order and then deletes {@code deletedRanges}, atomically.
+   * Applies {@code writes} in order and then deletes {@code deletedRanges}, atomically. A large
+   * batch may be written off the event loop, but not during another or an {@link Import#activate}.
    *
    * @return false, having written nothing, if the engine would stall; the caller retries later
    */

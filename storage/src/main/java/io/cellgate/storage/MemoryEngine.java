@@ -14,17 +14,17 @@ public final class MemoryEngine implements Engine {
   private State state = new State(new TreeMap<>(KeyRange.KEY_ORDER));
 
   @Override
-  public byte @Nullable [] get(byte[] key) {
+  public synchronized byte @Nullable [] get(byte[] key) {
     return state.get(key);
   }
 
   @Override
-  public Cursor scan(KeyRange range, boolean descending) {
+  public synchronized Cursor scan(KeyRange range, boolean descending) {
     return state.scan(range, descending);
   }
 
   @Override
-  public boolean tryWrite(List<Write> writes, List<KeyRange> deletedRanges) {
+  public synchronized boolean tryWrite(List<Write> writes, List<KeyRange> deletedRanges) {
     if (state.readerCount.get() > 0) {
       state = new State(new TreeMap<>(state.entries));
     }
@@ -39,13 +39,13 @@ public final class MemoryEngine implements Engine {
   public void flush() {}
 
   @Override
-  public Snapshot createSnapshot() {
+  public synchronized Snapshot createSnapshot() {
     state.readerCount.incrementAndGet();
     return state;
   }
 
   /** Returns an independent engine with the same contents. */
-  public MemoryEngine copy() {
+  public synchronized MemoryEngine copy() {
     MemoryEngine copy = new MemoryEngine();
     copy.state = new State(new TreeMap<>(state.entries));
     return copy;

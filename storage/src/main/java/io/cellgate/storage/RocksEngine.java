@@ -131,7 +131,12 @@ public final class RocksEngine implements Engine {
 
   @Override
   public boolean tryWrite(List<Write> writes, List<KeyRange> deletedRanges) {
-    return getActive().tryWrite(writes, deletedRanges);
+    RocksDatabase database = retainActive();
+    try {
+      return database.tryWrite(writes, deletedRanges);
+    } finally {
+      database.release();
+    }
   }
 
   @Override

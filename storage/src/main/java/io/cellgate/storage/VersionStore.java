@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * journal/version-store.md.
  */
 public final class VersionStore {
-  private static final int MAX_WRITES_PER_EVICTION = 2048;
+  private static final int MAX_WRITES_PER_STEP = 2048;
 
   /**
    * The effect of one log entry.
@@ -39,7 +39,7 @@ public final class VersionStore {
       List<Version> versions,
       List<Write> metadata,
       List<KeyRange> discardedRanges) {
-    private long getMemoryBytes() {
+    long getMemoryBytes() {
       long byteCount = Write.sumMemoryBytes(metadata);
       for (Version version : versions) {
         byteCount += version.write().getMemoryBytes();
@@ -63,6 +63,13 @@ public final class VersionStore {
   private long floorIndex;
   private long memoryBytes;
   private int stagedCount;
+  private boolean evicting;
+
+  /** How many of the oldest {@link #changes} the engine holds too. */
+  private int storedCount;
+
+  /** How many versions of the oldest change have left {@link #chains}. */
+  private int releasedCount;
 
   /** Creates a store over {@code engine}, which holds the state as of the given entry. */
   public VersionStore(Engine engine, long floorIndex, long floorPosition, long rowCacheBytes) {
@@ -194,47 +201,64 @@ public final class VersionStore {
   }
 
   /**
-   * Moves a bounded number of the changes at or below {@code position} into the engine, atomically
-   * with the write that {@code createMarker} returns for the last of them.
+   * Selects a bounded number of the changes at or below {@code position}, or returns null if there
+   * is none or an eviction is unfinished. From now on no read may be below them, so that it does
+   * not matter to a read when the engine gets them.
    *
-   * @return whether it moved any
+   * @param createMarker returns the write that records the last of them
    */
-  public boolean evictThrough(long position, Function<Change, Write> createMarker) {
+  public @Nullable Eviction startEviction(long position, Function<Change, Write> createMarker) {
+    if (evicting || storedCount > 0 || !hasChangeThrough(position)) {
+      return null;
+    }
     List<Change> evicted = new ArrayList<>();
-    NavigableMap<byte[], Write> writes = new TreeMap<>(KeyRange.KEY_ORDER);
-    List<KeyRange> discardedRanges = new ArrayList<>();
     int writeCount = 0;
     for (Change change : changes) {
-      if (change.position() > position || writeCount >= MAX_WRITES_PER_EVICTION) {
+      if (change.position() > position || writeCount >= MAX_WRITES_PER_STEP) {
         break;
       }
       evicted.add(change);
-      change.versions().forEach(version -> writes.put(version.write().key(), version.write()));
-      change.metadata().forEach(write -> writes.put(write.key(), write));
-      discardedRanges.addAll(change.discardedRanges());
       writeCount += change.versions().size() + change.metadata().size();
     }
-    if (evicted.isEmpty()) {
-      return false;
-    }
-    List<Write> batch = new ArrayList<>(writes.values());
-    batch.add(createMarker.apply(evicted.getLast()));
-    if (!engine.tryWrite(batch, discardedRanges)) {
-      return false;
-    }
-    writes.keySet().forEach(rowCache::remove);
-    if (!discardedRanges.isEmpty()) {
-      rowCache.clear();
-    }
-    evicted.forEach(_ -> removeOldestChange());
-    return true;
+    evicting = true;
+    floorPosition = Math.max(floorPosition, evicted.getLast().position());
+    return new Eviction(engine, evicted, createMarker.apply(evicted.getLast()));
   }
 
-  private void removeOldestChange() {
-    Change change = changes.removeFirst();
-    change.versions().forEach(_ -> chains.removeOldestVersion(chainsInLogOrder.removeFirst()));
-    memoryBytes -= change.getMemoryBytes();
-    floorIndex = change.index();
-    floorPosition = change.position();
+  /** Ends {@code eviction}, whose changes are selected again unless they were {@code written}. */
+  public void finishEviction(Eviction eviction, boolean written) {
+    evicting = false;
+    if (written) {
+      storedCount = eviction.changes().size();
+      if (eviction.changes().stream().anyMatch(change -> !change.discardedRanges().isEmpty())) {
+        rowCache.clear();
+      }
+    }
+  }
+
+  /** Returns whether the engine may be written at this moment. */
+  public boolean isEvicting() {
+    return evicting;
+  }
+
+  /** Frees a bounded number of the versions that the engine holds too; false if there was none. */
+  public boolean releaseStored() {
+    boolean hasStored = storedCount > 0;
+    int remainingCount = MAX_WRITES_PER_STEP;
+    while (storedCount > 0 && remainingCount > 0) {
+      Change change = changes.getFirst();
+      if (releasedCount < change.versions().size()) {
+        rowCache.remove(change.versions().get(releasedCount++).write().key());
+        chains.removeOldestVersion(chainsInLogOrder.removeFirst());
+        remainingCount--;
+      } else {
+        changes.removeFirst();
+        memoryBytes -= change.getMemoryBytes();
+        floorIndex = change.index();
+        releasedCount = 0;
+        storedCount--;
+      }
+    }
+    return hasStored;
   }
 }

@@ -25,6 +25,8 @@ class VersionStoreTest {
     List<NavigableMap<Integer, Integer>> statesByPosition =
         new ArrayList<>(List.of(new TreeMap<>()));
     Map<Integer, FrozenView> frozenByPosition = new HashMap<>();
+    Eviction eviction = null;
+    boolean written = false;
     for (int position = 1; position <= 3000; position++) {
       NavigableMap<Integer, Integer> state = new TreeMap<>(statesByPosition.getLast());
       List<Version> versions = new ArrayList<>();
@@ -39,8 +41,23 @@ class VersionStoreTest {
       }
       statesByPosition.add(state);
       store.add(new VersionStore.Change(1, position, position, versions, List.of(), List.of()));
-      if (random.nextInt(10) == 0) {
-        store.evictThrough(position - random.nextInt(40), _ -> MARKER);
+      // Reads fall between the steps of an eviction, and some evictions write nothing.
+      switch (random.nextInt(6)) {
+        case 0 -> {
+          if (eviction == null) {
+            eviction = store.startEviction(position - random.nextInt(40), _ -> MARKER);
+          }
+        }
+        case 1 -> written |= eviction != null && eviction.tryWrite();
+        case 2 -> {
+          if (eviction != null) {
+            store.finishEviction(eviction, written);
+            eviction = null;
+            written = false;
+          }
+        }
+        case 3 -> store.releaseStored();
+        default -> {}
       }
 
       int cut = random.nextInt((int) store.getFloorPosition(), position + 1);
@@ -61,7 +78,13 @@ class VersionStoreTest {
         frozenByPosition.put(cut, store.freeze(cut));
       }
     }
-    store.evictThrough(Long.MAX_VALUE, _ -> MARKER);
+    while (store.hasChangeThrough(Long.MAX_VALUE)) {
+      if (eviction != null) {
+        store.finishEviction(eviction, eviction.tryWrite());
+      }
+      store.releaseStored();
+      eviction = store.startEviction(Long.MAX_VALUE, _ -> MARKER);
+    }
     assertThat(store.getMemoryBytes()).isZero();
     frozenByPosition.forEach((cut, view) ->
         assertThat(readAll(view.scan(new KeyRange(toBytes(0), toBytes(KEY_COUNT)), false)))

@@ -7,6 +7,7 @@ import io.cellgate.core.error.ClusterError;
 import io.cellgate.node.service.Call;
 import io.cellgate.node.service.NodeContext;
 import io.cellgate.node.state.Command;
+import io.cellgate.node.state.Fragments;
 import io.cellgate.node.state.Intent;
 import io.cellgate.node.state.IntentIndex;
 import io.cellgate.node.state.ShardState;
@@ -116,10 +117,7 @@ final class CommitLog {
       locks.releaseAll(transaction.owner);
       singleShardCommits.increment();
     } else {
-      List<byte[]> lockedKeys =
-          transaction.owner.keys.stream()
-              .filter(key -> !transaction.writes.containsKey(key))
-              .toList();
+      List<byte[]> lockedKeys = transaction.getUnwrittenLockedKeys();
       LogEntry entry =
           appendRecord(id, new Command.Prepare(id, writeSet, lockedKeys, participants));
       addUnapplied(
@@ -234,7 +232,9 @@ final class CommitLog {
   }
 
   private LogEntry appendRecord(TransactionId id, Command command) {
-    LogEntry entry = context.log().append(command.encode());
+    List<byte[]> payloads = Fragments.split(command, context.limits().maxEntryBytes());
+    payloads.subList(0, payloads.size() - 1).forEach(context.log()::append);
+    LogEntry entry = context.log().append(payloads.getLast());
     unappliedIndexes.put(id, entry.index());
     whenApplied(entry.index(), () -> unappliedIndexes.remove(id), () -> {});
     return entry;

@@ -106,6 +106,13 @@ final class OpenTransaction {
         + (long) Math.max(0, owner.keys.size() - writes.size()) * Write.OVERHEAD_BYTES;
   }
 
+  List<byte[]> getUnwrittenLockedKeys() {
+    // Every written key is locked, so equal counts spare a large transaction the search.
+    return owner.keys.size() == writes.size()
+        ? List.of()
+        : owner.keys.stream().filter(key -> !writes.containsKey(key)).toList();
+  }
+
   Command.WriteSet getWriteSet() {
     return new Command.WriteSet(
         List.copyOf(writes.values()), discardedRanges.stream().map(Batched::value).toList());

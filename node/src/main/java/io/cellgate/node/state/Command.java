@@ -9,10 +9,16 @@ import java.util.List;
 
 /**
  * The payload of a log entry. The primary makes every decision before it appends, so applying a
- * command never fails. The tag is also the stored format's version: a new layout takes a new tag.
+ * command never fails. A large one is logged as {@link Fragments}. The tag is also the stored
+ * format's version: a new layout takes a new tag.
  */
 public sealed interface Command {
   void writeTo(ByteWriter writer);
+
+  /** Returns a buffer size that spares a large command the copies of a growing buffer. */
+  default int estimateBytes() {
+    return 64;
+  }
 
   default byte[] encode() {
     ByteWriter writer = new ByteWriter();
@@ -45,6 +51,13 @@ public sealed interface Command {
       writer.writeList(writes, Write::writeTo).writeList(discardedRanges, KeyRange::writeTo);
     }
 
+    int estimateBytes() {
+      // Each write has two lengths, and the command a few more fields.
+      long byteCount =
+          Write.sumMemoryBytes(writes) - (long) writes.size() * (Write.OVERHEAD_BYTES - 8);
+      return Math.toIntExact(byteCount + 256);
+    }
+
     static WriteSet readFrom(ByteReader reader) {
       return new WriteSet(reader.readList(Write::readFrom), reader.readList(KeyRange::readFrom));
     }
@@ -57,6 +70,11 @@ public sealed interface Command {
    */
   record Commit(TransactionId id, WriteSet writeSet, byte[] output) implements Command {
     static final int TAG = 1;
+
+    @Override
+    public int estimateBytes() {
+      return writeSet.estimateBytes() + output.length;
+    }
 
     @Override
     public void writeTo(ByteWriter writer) {
@@ -75,6 +93,11 @@ public sealed interface Command {
       TransactionId id, WriteSet writeSet, List<byte[]> lockedKeys, List<Integer> participants)
       implements Command {
     static final int TAG = 2;
+
+    @Override
+    public int estimateBytes() {
+      return writeSet.estimateBytes();
+    }
 
     @Override
     public void writeTo(ByteWriter writer) {

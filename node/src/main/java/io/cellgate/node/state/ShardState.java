@@ -9,6 +9,7 @@ import io.cellgate.replication.Closure;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.storage.Engine;
+import io.cellgate.storage.Eviction;
 import io.cellgate.storage.Version;
 import io.cellgate.storage.VersionStore;
 import io.cellgate.storage.Write;
@@ -43,6 +44,7 @@ public final class ShardState {
   private final FreshnessProofs proofs = new FreshnessProofs();
   private VersionStore versions;
   private OutcomeTable outcomes;
+  private Fragments fragments;
   private EntryId applied;
   private long closurePosition;
   private @Nullable Unfinished unfinished;
@@ -58,6 +60,7 @@ public final class ShardState {
     prepared.values().forEach(transaction -> inDoubt.remove(transaction.intent()));
     prepared.clear();
     unfinished = null;
+    fragments = new Fragments();
     proofs.clearApplied();
     applied = readStoredEntry(engine);
     versions = new VersionStore(engine, applied.index(), applied.position(), rowCacheBytes);
@@ -81,7 +84,16 @@ public final class ShardState {
    * read sees a part: its versions are above the closed position, or their keys are still in doubt.
    */
   public boolean apply(LogEntry entry) {
-    Unfinished current = unfinished == null ? decodeEntry(entry) : unfinished;
+    Unfinished current = unfinished;
+    if (current == null) {
+      byte[] payload = fragments.join(entry.payload());
+      if (payload == null) {
+        // A fragment is no change, so the engine's last entry is never inside a command.
+        markApplied(entry);
+        return true;
+      }
+      current = decodeEntry(entry, payload);
+    }
     if (!versions.stage(current.change().versions(), MAX_VERSIONS_PER_STEP)) {
       unfinished = current;
       return false;
@@ -91,9 +103,13 @@ public final class ShardState {
       applyCommand(entry, current.command(), current.change());
     }
     versions.add(current.change());
+    markApplied(entry);
+    return true;
+  }
+
+  private void markApplied(LogEntry entry) {
     applied = entry.getId();
     proofs.advanceTo(applied.index());
-    return true;
   }
 
   /** Returns the entry that {@link #apply} has not finished, or null. */
@@ -101,7 +117,7 @@ public final class ShardState {
     return unfinished == null ? null : unfinished.entry();
   }
 
-  private Unfinished decodeEntry(LogEntry entry) {
+  private Unfinished decodeEntry(LogEntry entry, byte[] payload) {
     var change =
         new VersionStore.Change(
             entry.term(),
@@ -110,10 +126,15 @@ public final class ShardState {
             new ArrayList<>(0),
             new ArrayList<>(0),
             new ArrayList<>(0));
-    Command command =
-        entry.payload().length == 0 ? null : Command.readFrom(new ByteReader(entry.payload()));
+    Command command = payload.length == 0 ? null : Command.readFrom(new ByteReader(payload));
     if (command instanceof Command.Commit commit) {
       addWrites(change, commit.writeSet(), entry.position(), entry.position());
+    } else if (command instanceof Command.Prepare prepare) {
+      ByteWriter record = new ByteWriter(Long.BYTES + payload.length);
+      record.writeLong(entry.position()).writeRaw(payload);
+      change
+          .metadata()
+          .add(new Write(MetadataKey.PREPARE.getKey(prepare.id()), record.getBuffer()));
     } else if (command instanceof Command.Resolve(TransactionId id, long commitPosition)
         && commitPosition != Request.Resolve.ABORTED) {
       Prepared transaction = requireNonNull(prepared.get(id), "RESOLVE without PREPARE");
@@ -135,9 +156,6 @@ public final class ShardState {
       }
       case Command.Prepare prepare -> {
         addPrepared(position, prepare);
-        byte[] record =
-            new ByteWriter().writeLong(position).writeRaw(entry.payload()).toByteArray();
-        change.metadata().add(new Write(MetadataKey.PREPARE.getKey(prepare.id()), record));
         proofs.recordWrite(position);
       }
       case Command.Resolve(TransactionId id, long commitPosition) -> {
@@ -187,9 +205,9 @@ public final class ShardState {
     change.discardedRanges().addAll(writeSet.discardedRanges());
   }
 
-  /** Moves some of the history at or below {@code position} to the engine; true if it moved any. */
-  public boolean evictThrough(long position) {
-    return versions.evictThrough(
+  /** See {@link VersionStore#startEviction}. */
+  public @Nullable Eviction startEviction(long position) {
+    return versions.startEviction(
         position,
         change -> {
           ByteWriter value = new ByteWriter();

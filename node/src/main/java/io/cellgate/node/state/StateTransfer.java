@@ -1,5 +1,6 @@
 package io.cellgate.node.state;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.runtime.EventLoop;
@@ -19,6 +20,7 @@ import org.slf4j.LoggerFactory;
 public final class StateTransfer implements SnapshotStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(StateTransfer.class);
   private static final long INSTALL_RETRY_DELAY_NANOS = SECONDS.toNanos(1);
+  private static final long EVICTION_POLL_NANOS = MILLISECONDS.toNanos(10);
   private static final int CHUNK_BYTES = 256 << 10;
   private static final byte[] END_OF_KEYS = {(byte) 0xFF, (byte) 0xFF};
 
@@ -137,6 +139,11 @@ public final class StateTransfer implements SnapshotStore {
     @Override
     public void install(Runnable onInstalled) {
       installing = true;
+      if (state.getVersions().isEvicting()) {
+        // That write belongs to the old state, and must not reach the new one.
+        loop.schedule(EVICTION_POLL_NANOS, () -> install(onInstalled));
+        return;
+      }
       runStep(
           () -> tryWriteFiles(replacement::persist),
           persisted -> {

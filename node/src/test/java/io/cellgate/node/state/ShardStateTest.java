@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.replication.LogEntry;
+import io.cellgate.storage.Eviction;
 import io.cellgate.storage.MemoryEngine;
 import io.cellgate.storage.Write;
 import io.cellgate.transport.protocol.Reply.Outcome;
@@ -112,12 +113,46 @@ class ShardStateTest {
         .allMatch(write -> Arrays.equals(state.getVersions().get(write.key(), 30), VALUE));
   }
 
+  @Test
+  void fragmentedCommandTakesEffectAtItsLastEntryAndIsReplayedFromItsFirst() {
+    applyCommand(5, new Command.Horizon(0));
+    List<byte[]> payloads = Fragments.split(PREPARE, 16);
+    assertThat(payloads).hasSize(2).allMatch(payload -> payload.length <= 16);
+    applyPayload(10, payloads.getFirst());
+    assertThat(state.findOutcome(ID)).isNull();
+
+    reloadState();
+    assertThat(state.getApplied().position()).isEqualTo(5);
+    applyPayload(10, payloads.getFirst());
+    applyPayload(11, payloads.getLast());
+    reloadState();
+    assertThat(state.findOutcome(ID).position()).isEqualTo(11);
+  }
+
+  @Test
+  void firstEntryOfATermDiscardsAnIncompleteCommand() {
+    applyPayload(5, Fragments.split(new Command.Fence(ID), 8).getFirst());
+    applyPayload(6, new byte[0]);
+    List<byte[]> payloads = Fragments.split(PREPARE, 16);
+    applyPayload(10, payloads.getFirst());
+    applyPayload(11, payloads.getLast());
+
+    assertThat(state.findOutcome(ID).state()).isEqualTo(Outcome.State.PREPARED);
+  }
+
   private void applyCommand(long position, Command command) {
-    state.apply(new LogEntry(1, state.getApplied().index() + 1, position, command.encode()));
+    applyPayload(position, command.encode());
+  }
+
+  private void applyPayload(long position, byte[] payload) {
+    state.apply(new LogEntry(1, state.getApplied().index() + 1, position, payload));
   }
 
   private void reloadState() {
-    state.evictThrough(Long.MAX_VALUE);
+    Eviction eviction = state.startEviction(Long.MAX_VALUE);
+    if (eviction != null) {
+      assertThat(eviction.tryWrite()).isTrue();
+    }
     state = new ShardState(engine, 0);
   }
 }

@@ -154,6 +154,11 @@ public final class Consensus {
   /** Does everything that is due, and returns the time of the next poll. */
   public long poll() {
     long now = host.nanoTime();
+    if (log.isCacheFull()) {
+      log.releaseThrough(
+          Math.min(
+              copy.getReadIndex(), primary == null ? Long.MAX_VALUE : primary.getReadIndex(now)));
+    }
     if (primary == null) {
       pollAsReplica(now);
     }

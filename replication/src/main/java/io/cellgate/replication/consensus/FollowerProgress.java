@@ -24,6 +24,9 @@ final class FollowerProgress {
   static final long MAX_IN_FLIGHT_BYTES = 4 << 20;
   static final long HEARTBEAT_INTERVAL_NANOS = MILLISECONDS.toNanos(125);
 
+  /** Waiting longer cannot make the next batch larger. */
+  private static final long FULL_BATCH_INTERVAL_NANOS = MILLISECONDS.toNanos(2);
+
   private static final long RESPONSE_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
   private static final long SNAPSHOT_RETRY_DELAY_NANOS = SECONDS.toNanos(1);
 
@@ -120,7 +123,7 @@ final class FollowerProgress {
   /**
    * Sends the entries, commit index and heartbeat that are due.
    *
-   * @param throttled whether entries from disk are subject to the catch-up rate
+   * @param throttled whether committed entries from disk are subject to the catch-up rate
    */
   void sendDue(long conditionalCommitIndex, boolean throttled, long now) {
     if (snapshot != null && snapshot.isFinished()) {
@@ -132,7 +135,8 @@ final class FollowerProgress {
     }
     boolean batchDue = now >= nextBatchTime;
     while (batchDue && canSendEntries()) {
-      boolean limited = throttled && !log.isInMemory(nextIndex);
+      boolean limited =
+          throttled && !log.isInMemory(nextIndex) && nextIndex <= copy.getCommitted().index();
       if (limited && !catchUpLimiter.hasCapacity(now)) {
         break;
       }
@@ -183,7 +187,11 @@ final class FollowerProgress {
     notifiedCommitIndex = getCommitToNotify(conditionalCommitIndex);
     if (!entries.isEmpty()) {
       busy = now - batchIntervalNanos < nextBatchTime;
-      nextBatchTime = now + batchIntervalNanos;
+      nextBatchTime =
+          now
+              + (hasSentAllEntries()
+                  ? batchIntervalNanos
+                  : Math.min(batchIntervalNanos, FULL_BATCH_INTERVAL_NANOS));
     }
     nextHeartbeatTime = now + HEARTBEAT_INTERVAL_NANOS;
   }
@@ -230,6 +238,11 @@ final class FollowerProgress {
       return snapshot.getLastIndex();
     }
     return now < responsiveUntil ? nextIndex - 1 : Long.MAX_VALUE;
+  }
+
+  /** Returns the index through which the follower needs no cached entry. */
+  long getReadIndex(long now) {
+    return now < responsiveUntil && log.isInMemory(nextIndex) ? nextIndex - 1 : Long.MAX_VALUE;
   }
 
   void cancelSnapshot() {

@@ -40,6 +40,7 @@ public final class LocalCopy {
   private Closure closure = Closure.NONE;
   private long announcedIndex;
   private long appliedPosition;
+  private long pulledIndex;
   private boolean draining;
 
   /** Creates the copy {@code index} of {@code copyIds}, which are in order of preference. */
@@ -121,7 +122,13 @@ public final class LocalCopy {
     }
     LogEntry entry = log.getEntry(entryIndex);
     appliedPosition = entry.position();
+    pulledIndex = entryIndex;
     return entry;
+  }
+
+  /** Returns the index through which the state machine needs no cached entry. */
+  long getReadIndex() {
+    return log.isInMemory(pulledIndex + 1) ? pulledIndex : Long.MAX_VALUE;
   }
 
   /** Continues from {@code stored}, where the state machine stands at start or after a snapshot. */

@@ -238,6 +238,14 @@ final class Primary {
         .orElse(Long.MAX_VALUE);
   }
 
+  /** Returns the index through which no follower needs a cached entry. */
+  long getReadIndex(long now) {
+    return followers.stream()
+        .mapToLong(follower -> follower.getReadIndex(now))
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
   void cancelSnapshots() {
     followers.forEach(FollowerProgress::cancelSnapshot);
   }

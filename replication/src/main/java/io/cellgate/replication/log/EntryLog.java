@@ -24,6 +24,11 @@ public final class EntryLog {
   /** How much more log than usual is kept for a copy that is catching up. */
   private static final int CATCH_UP_RETENTION_FACTOR = 16;
 
+  /**
+   * How much more than usual is cached while the state machine or a follower is about to read it.
+   */
+  private static final int UNREAD_CACHE_FACTOR = 8;
+
   private final SegmentedLog segments;
   private final ReplicationOptions options;
 
@@ -239,7 +244,7 @@ public final class EntryLog {
       base = boundary;
       terms.headMap(base.index(), false).clear();
       terms.put(base.index(), base.term());
-      evictEntries();
+      evictEntries(base.index(), 0);
     }
   }
 
@@ -259,16 +264,28 @@ public final class EntryLog {
       durable = written;
       unsynced.removeThrough(written.index());
     }
-    if (tailBytes > options.cachedBytes()) {
-      evictEntries();
+    limitCache(durable.index(), (long) UNREAD_CACHE_FACTOR * options.cachedBytes());
+  }
+
+  public boolean isCacheFull() {
+    return tailBytes > options.cachedBytes();
+  }
+
+  /** Shrinks a full cache by entries through {@code readIndex}, which no reader needs soon. */
+  public void releaseThrough(long readIndex) {
+    limitCache(Math.min(readIndex, durable.index()), options.cachedBytes());
+  }
+
+  private void limitCache(long maxIndex, long maxBytes) {
+    if (tailBytes > maxBytes) {
+      // A quarter more than needed amortizes shifting the list.
+      evictEntries(maxIndex, maxBytes * 3 / 4);
     }
   }
 
-  /** Evicts a quarter more than needed, which amortizes shifting the list. */
-  private void evictEntries() {
+  private void evictEntries(long maxIndex, long targetBytes) {
     int count = 0;
-    while (tailIndex <= base.index()
-        || (tailIndex <= durable.index() && tailBytes > options.cachedBytes() * 3 / 4)) {
+    while (tailIndex <= maxIndex && tailBytes > targetBytes) {
       tailBytes -= tail.get(count++).getMemoryBytes();
       tailIndex++;
     }

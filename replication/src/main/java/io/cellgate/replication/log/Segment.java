@@ -83,7 +83,8 @@ final class Segment {
    * @param paddingBytes zeros to add when the file grows, so that most syncs write no metadata
    */
   void append(HardState frameState, List<LogEntry> entries, int paddingBytes) throws IOException {
-    ByteWriter body = new ByteWriter();
+    ByteWriter body =
+        new ByteWriter(64 + entries.stream().mapToInt(LogEntry::getMemoryBytes).sum());
     frameState.writeTo(body);
     byte[] frame = Frames.encode(header.salt() + size, body.writeList(entries, LogEntry::writeTo));
     byte[] padded =

@@ -53,6 +53,7 @@ final class EntryLogTest {
       WriteBatch batch = log.createBatch();
       segments.write(batch);
       log.markDurable(batch);
+      log.releaseThrough(Long.MAX_VALUE);
     }
   }
 
@@ -110,6 +111,7 @@ final class EntryLogTest {
     log.append(createEntry(2, 3));
     segments.write(batch);
     log.markDurable(batch);
+    log.releaseThrough(Long.MAX_VALUE);
     assertThat(log.getDurable().index()).isEqualTo(2);
   }
 

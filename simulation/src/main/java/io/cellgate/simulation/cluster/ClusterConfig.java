@@ -68,6 +68,7 @@ public record ClusterConfig(
             chooseMillis(random, 1000, 60_000),
             chooseValue(random, 32 << 10, 32 << 20, 32 << 20),
             chooseValue(random, 4 << 10, 32 << 20, 32 << 20),
+            chooseValue(random, 64, 512, 256 << 10),
             chooseValue(random, 4, 32_768, 32_768),
             chooseValue(random, 4, 64),
             chooseMillis(random, 300, 2000, 20_000),

@@ -1,30 +1,44 @@
 package io.cellgate.simulation.cluster;
 
+import io.cellgate.node.state.Fragments;
 import io.cellgate.replication.Closure;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.replication.ReplicatedLog;
 import io.cellgate.replication.ReplicationStatus;
 import io.cellgate.simulation.check.SinglePrimary;
+import java.util.Arrays;
 
 /** A log that reports its elections, leases and committed entries to {@link SinglePrimary}. */
 final class ObservedLog implements ReplicatedLog {
   private final ReplicatedLog log;
   private final String nodeId;
   private final SinglePrimary check;
+  private final FragmentListener fragmentListener;
+  private final Fragments fragments = new Fragments();
 
-  private ObservedLog(ReplicatedLog log, String nodeId, SinglePrimary check) {
+  /** Receives each command that was appended as several entries, and the position of the last. */
+  @FunctionalInterface
+  interface FragmentListener {
+    void onCommand(long position, byte[] command);
+  }
+
+  private ObservedLog(
+      ReplicatedLog log, String nodeId, SinglePrimary check, FragmentListener fragmentListener) {
+    this.fragmentListener = fragmentListener;
     this.log = log;
     this.nodeId = nodeId;
     this.check = check;
   }
 
-  static Factory wrap(Factory factory, String nodeId, SinglePrimary check) {
+  static Factory wrap(
+      Factory factory, String nodeId, SinglePrimary check, FragmentListener fragmentListener) {
     return (listener, snapshots, stored) ->
         new ObservedLog(
             factory.start(new ObservedListener(listener, nodeId, check), snapshots, stored),
             nodeId,
-            check);
+            check,
+            fragmentListener);
   }
 
   @Override
@@ -47,7 +61,12 @@ final class ObservedLog implements ReplicatedLog {
 
   @Override
   public LogEntry append(byte[] payload) {
-    return log.append(payload);
+    LogEntry entry = log.append(payload);
+    byte[] command = fragments.join(payload);
+    if (command != null && !Arrays.equals(command, payload)) {
+      fragmentListener.onCommand(entry.position(), command);
+    }
+    return entry;
   }
 
   @Override

@@ -129,7 +129,12 @@ public final class SimulatedNode extends Member {
             network,
             clock,
             data.engine().open(process),
-            ObservedLog.wrap(logFactory, spec.id(), cluster.getPrimaryCheck(spec.shard())),
+            ObservedLog.wrap(
+                logFactory,
+                spec.id(),
+                cluster.getPrimaryCheck(spec.shard()),
+                (position, command) ->
+                    cluster.getDurabilityCheck().recordFragmented(spec.shard(), position, command)),
             _ -> new ListProgram(),
             cluster.getConfig().nodeLimits(),
             cluster.getCounters());

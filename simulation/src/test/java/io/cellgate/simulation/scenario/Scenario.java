@@ -78,6 +78,7 @@ abstract class Scenario {
             limits.maxPinnedHistoryNanos(),
             limits.historyBytes(),
             limits.maxTransactionBytes(),
+            limits.maxEntryBytes(),
             limits.maxWaitingReads(),
             limits.maxFrozenCuts(),
             SECONDS.toNanos(2),

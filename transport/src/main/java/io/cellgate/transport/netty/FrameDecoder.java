@@ -16,6 +16,9 @@ final class FrameDecoder {
   static final int KEEPALIVE = -1;
   static final int IDLE_KEEPALIVE = -2;
 
+  /** The read that completes a frame can bring this much more. */
+  private static final int MAX_READ_BYTES = 64 << 10;
+
   /** The consumer of frames. */
   interface Receiver {
     /** Returns the largest legal payload of the next frame. */
@@ -43,6 +46,7 @@ final class FrameDecoder {
             : new ByteReader(pending.writeRaw(bytes, 0, length).getBuffer(), 0, pending.getSize());
     int endOffset = input.getRemaining();
     int frameOffset = 0;
+    int missingBytes = 0;
     while (input.getRemaining() >= HEADER_BYTES) {
       int payloadLength = input.readInt();
       if (payloadLength == KEEPALIVE || payloadLength == IDLE_KEEPALIVE) {
@@ -53,6 +57,7 @@ final class FrameDecoder {
           return;
         }
         if (payloadLength > input.getRemaining()) {
+          missingBytes = payloadLength - input.getRemaining();
           break;
         }
         receiver.onFrame(
@@ -65,7 +70,8 @@ final class FrameDecoder {
       partialFrame = null;
     } else if (pending == null || frameOffset > 0) {
       partialFrame =
-          new ByteWriter(remainingBytes).writeRaw(input.getBuffer(), frameOffset, remainingBytes);
+          new ByteWriter(remainingBytes + missingBytes + Math.min(missingBytes, MAX_READ_BYTES))
+              .writeRaw(input.getBuffer(), frameOffset, remainingBytes);
     }
   }
 

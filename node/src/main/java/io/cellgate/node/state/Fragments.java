@@ -1,0 +1,57 @@
+package io.cellgate.node.state;
+
+import io.cellgate.core.codec.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Logs a large {@link Command} as consecutive entries of bounded size, so that no copy encodes,
+ * sends or syncs it in one piece. The command takes effect at its last entry. A failover can cut
+ * the sequence short; the empty entry that starts the next term then discards it. See
+ * journal/large-transactions.md.
+ */
+public final class Fragments {
+  /** The first payload byte. Both are distinct from every {@link Command} tag. */
+  private static final int MORE_TAG = 6;
+
+  private static final int LAST_TAG = 7;
+
+  private final List<byte[]> payloads = new ArrayList<>();
+
+  /** Returns the payloads of {@code command}, none of which exceeds {@code maxEntryBytes}. */
+  public static List<byte[]> split(Command command, int maxEntryBytes) {
+    ByteWriter writer = new ByteWriter(command.estimateBytes());
+    command.writeTo(writer);
+    if (writer.getSize() <= maxEntryBytes) {
+      return List.of(writer.toByteArray());
+    }
+    List<byte[]> fragments = new ArrayList<>();
+    for (int offset = 0; offset < writer.getSize(); offset += maxEntryBytes - 1) {
+      int length = Math.min(maxEntryBytes - 1, writer.getSize() - offset);
+      fragments.add(
+          new ByteWriter(1 + length)
+              .writeByte(offset + length < writer.getSize() ? MORE_TAG : LAST_TAG)
+              .writeRaw(writer.getBuffer(), offset, length)
+              .getBuffer());
+    }
+    return fragments;
+  }
+
+  /** Takes the next entry's payload, and returns a whole one, or null if more must follow. */
+  public byte @Nullable [] join(byte[] payload) {
+    int tag = payload.length == 0 ? 0 : payload[0];
+    if (tag != MORE_TAG && tag != LAST_TAG) {
+      payloads.clear();
+      return payload;
+    }
+    payloads.add(payload);
+    if (tag == MORE_TAG) {
+      return null;
+    }
+    ByteWriter joined = new ByteWriter(payloads.stream().mapToInt(part -> part.length - 1).sum());
+    payloads.forEach(part -> joined.writeRaw(part, 1, part.length - 1));
+    payloads.clear();
+    return joined.getBuffer();
+  }
+}
