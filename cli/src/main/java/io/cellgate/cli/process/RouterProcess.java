@@ -57,7 +57,7 @@ public final class RouterProcess {
         Math.min(
             (long) config.getSettings().routerCacheMebibytes() << 20,
             Runtime.getRuntime().maxMemory() / 4);
-    ResultStore results = new ResultStore(cacheBytes);
+    ResultStore results = new ResultStore(config.getTopology().getShardCount(), cacheBytes);
     List<SqlLoop> sqlLoops = new ArrayList<>();
     for (NettyEventLoop loop : loops.getLoops()) {
       NettyNetwork network = new NettyNetwork(loop, context.membership());

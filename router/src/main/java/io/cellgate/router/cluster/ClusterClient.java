@@ -51,7 +51,7 @@ public final class ClusterClient implements Cluster {
         IntStream.range(0, monitor.getTopology().getShardCount())
             .mapToObj(shard -> new ShardLinks(shard, monitor, loop, network, this::onNotification))
             .toList();
-    this.readCache = new ReadCache(this, shards.size(), results);
+    this.readCache = new ReadCache(this, results);
     this.slowCalls = new SlowCallDetector(loop);
     this.metrics = ClientMetrics.register(monitor.getCounters());
     // Calls to the old primary then move to its successor without the connection's timeout.

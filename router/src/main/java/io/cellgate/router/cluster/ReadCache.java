@@ -7,12 +7,10 @@ import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
-import io.cellgate.transport.protocol.KeyChange;
+import io.cellgate.router.cluster.ChangeIndex.Window;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import java.util.Arrays;
-import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,38 +28,14 @@ final class ReadCache {
 
   private static final long PROOF_VALIDITY_NANOS = MILLISECONDS.toNanos(800);
 
-  private static final int CAPACITY_BYTES_PER_BUCKET = 512;
-
-  /** What is known about one shard's changes. */
-  private static final class Window {
-    /** Every change above {@code start} and at or below {@code end} is in the change table. */
-    long start;
-
-    long end;
-
-    /** The lowest cut that is fresh enough until {@code expiryNanoTime}. */
-    long freshnessFloor;
-
-    long expiryNanoTime;
-    int readCount;
-    boolean refreshing;
-  }
-
   private final ClusterClient client;
   private final ResultStore results;
-  private final List<Window> windows;
+  private final ChangeIndex changes;
 
-  /** By hash of shard and key, the position of the last change. A collision only causes a miss. */
-  private final long[] changePositions;
-
-  ReadCache(ClusterClient client, int shardCount, ResultStore results) {
+  ReadCache(ClusterClient client, ResultStore results) {
     this.client = client;
     this.results = results;
-    this.windows = Stream.generate(Window::new).limit(shardCount).toList();
-    this.changePositions =
-        new long
-            [Integer.highestOneBit(
-                Math.clamp(results.getCapacityBytes() / CAPACITY_BYTES_PER_BUCKET, 1, 1 << 20))];
+    this.changes = results.getChanges();
   }
 
   /** Returns the result of {@code request} at the cut {@code position}, or null. */
@@ -70,13 +44,13 @@ final class ReadCache {
       return null;
     }
     int shard = request.shard();
-    Window window = windows.get(shard);
-    window.readCount = Math.min(window.readCount + 1, results.getReadsPerRefresh());
-    if (position > window.end || !hasValidProof(window)) {
-      refreshWindow(shard, window);
+    Window window = changes.getWindow(shard);
+    changes.recordRead(shard);
+    if (position > window.end() || !hasValidProof(window)) {
+      refreshWindow(shard);
       return null;
     }
-    ByteReader result = position < window.freshnessFloor ? null : results.find(request);
+    ByteReader result = position < window.freshnessFloor() ? null : results.find(request);
     if (result == null) {
       return null;
     }
@@ -87,11 +61,11 @@ final class ReadCache {
       return new Page(result.readRaw(result.getRemaining()), null);
     }
     long lowerPosition = Math.min(position, resultPosition);
-    if (lowerPosition < window.start || resultPosition > window.end) {
+    if (lowerPosition < window.start() || resultPosition > window.end()) {
       return null;
     }
     for (int remaining = result.readByte(); remaining > 0; remaining--) {
-      if (changePositions[getBucket(shard, result.readInt())] > lowerPosition) {
+      if (changes.mayHaveChanged(shard, window, result.readInt(), position, resultPosition)) {
         return null;
       }
     }
@@ -102,7 +76,7 @@ final class ReadCache {
     int[] keyHashes = rows.keyHashes();
     if (keyHashes.length == 0
         || !results.accepts(request)
-        || !hasValidProof(windows.get(request.shard()))) {
+        || !hasValidProof(changes.getWindow(request.shard()))) {
       return;
     }
     ByteWriter result = new ByteWriter(256).writeLong(position).writeByte(keyHashes.length);
@@ -111,17 +85,15 @@ final class ReadCache {
   }
 
   private boolean hasValidProof(Window window) {
-    return window.end > 0 && client.getLoop().nanoTime() - window.expiryNanoTime < 0;
+    return window.end() > 0 && client.getLoop().nanoTime() - window.expiryNanoTime() < 0;
   }
 
-  private void refreshWindow(int shard, Window window) {
-    if (window.refreshing || window.readCount < results.getReadsPerRefresh()) {
+  private void refreshWindow(int shard) {
+    if (!changes.tryStartRefresh(shard)) {
       return;
     }
-    window.refreshing = true;
-    window.readCount = 0;
     long startNanoTime = client.getLoop().nanoTime();
-    long knownPosition = window.end;
+    long knownPosition = changes.getWindow(shard).end();
     CopyCall.Target target =
         new CopyCall.Target(client.chooseCut(1), MAX_PROOF_AGE_NANOS, startNanoTime);
     new CopyCall(
@@ -131,28 +103,12 @@ final class ReadCache {
             0,
             pin -> new Request.GetChanges(pin, knownPosition),
             (reply, _) -> {
-              window.refreshing = false;
-              if (reply instanceof Reply.Changes changes) {
-                for (KeyChange change : changes.changes()) {
-                  int bucket = getBucket(shard, change.keyHash());
-                  changePositions[bucket] =
-                      Math.max(changePositions[bucket], change.commitPosition());
-                }
-                window.start =
-                    changes.start() == knownPosition
-                        ? Math.min(window.start, knownPosition)
-                        : changes.start();
-                // Even if it is lower than before: the floor holds only where its own copy had no
-                // doubt.
-                window.end = changes.end();
-                window.freshnessFloor = changes.freshnessFloor();
-                window.expiryNanoTime = startNanoTime + PROOF_VALIDITY_NANOS;
+              if (reply instanceof Reply.Changes fetched) {
+                changes.addChanges(
+                    shard, fetched, client.chooseCut(1), startNanoTime + PROOF_VALIDITY_NANOS);
               }
+              changes.endRefresh(shard);
             })
         .start();
-  }
-
-  private int getBucket(int shard, int keyHash) {
-    return (keyHash + shard) & (changePositions.length - 1);
   }
 }

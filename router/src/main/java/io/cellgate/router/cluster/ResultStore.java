@@ -14,15 +14,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Results of point reads, shared by the event loops of a router. A result is a fact about one cut,
- * so none is ever invalidated here: each loop's {@link ReadCache} decides where else it holds.
+ * so none is ever invalidated here: {@link ReadCache} decides where else it holds.
  */
 public final class ResultStore {
   private static final int STRIPE_COUNT = 16;
   private static final int MAX_PROGRAMS = 1024;
   private static final int MAX_REQUEST_BYTES = 1024;
+  private static final int CAPACITY_BYTES_PER_BUCKET = 128;
+  private static final int MAX_BUCKET_COUNT = 1 << 22;
 
   private final long capacityBytes;
-  private final int readsPerRefresh;
+  private final ChangeIndex changes;
   private final List<ByteCache> stripes;
 
   /** Short names for programs, never reused. */
@@ -31,31 +33,30 @@ public final class ResultStore {
   private final AtomicLong lastProgramId = new AtomicLong();
 
   /** Creates a store of {@code capacityBytes}; 0 turns caching off. */
-  public ResultStore(long capacityBytes) {
-    this(capacityBytes, 16);
+  public ResultStore(int shardCount, long capacityBytes) {
+    this(shardCount, capacityBytes, 8);
   }
 
   /**
    * Creates a store.
    *
-   * @param readsPerRefresh a loop fetches a shard's changes at most once in this many of its reads,
+   * @param readsPerRefresh a shard's changes are fetched at most once in this many of its reads,
    *     which bounds what caching can cost on a shard that is seldom read
    */
-  public ResultStore(long capacityBytes, int readsPerRefresh) {
+  public ResultStore(int shardCount, long capacityBytes, int readsPerRefresh) {
     this.capacityBytes = capacityBytes;
-    this.readsPerRefresh = readsPerRefresh;
+    int bucketCount =
+        Integer.highestOneBit(
+            Math.clamp(capacityBytes / CAPACITY_BYTES_PER_BUCKET, 1, MAX_BUCKET_COUNT));
+    this.changes = new ChangeIndex(shardCount, bucketCount, readsPerRefresh);
     this.stripes =
         Stream.generate(() -> new ByteCache(capacityBytes / STRIPE_COUNT))
             .limit(STRIPE_COUNT)
             .toList();
   }
 
-  long getCapacityBytes() {
-    return capacityBytes;
-  }
-
-  int getReadsPerRefresh() {
-    return readsPerRefresh;
+  ChangeIndex getChanges() {
+    return changes;
   }
 
   boolean accepts(ShardRequest request) {

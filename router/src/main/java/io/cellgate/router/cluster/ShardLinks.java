@@ -27,7 +27,6 @@ final class ShardLinks {
   private final List<NodeLink> links;
   private final int localMask;
   private long primaryBudgetNanoTime;
-  private int rotation;
 
   ShardLinks(
       int shard,
@@ -67,7 +66,7 @@ final class ShardLinks {
     ShardRoute route = monitor.getRoute(shard);
     int bestIndex = -1;
     Rank bestRank = Rank.UNUSABLE;
-    rotation++;
+
     for (int index = 0; index < links.size(); index++) {
       Rank rank = route.getRank(index, position);
       if (rank == Rank.UNUSABLE
@@ -77,10 +76,11 @@ final class ShardLinks {
           || (rank.isPrimary() && !hasPrimaryBudget())) {
         continue;
       }
-      // The shorter queue wins, which steers around a slow copy before any report shows it.
+      // Reads stay on the first copy, where they share packets and caches, unless its queue is
+      // longer.
+      // That steers around a slow copy before any report shows it.
       if (rank != bestRank
-          || links.get(index).getPendingCount()
-              < links.get(bestIndex).getPendingCount() + (rotation & 1)) {
+          || links.get(index).getPendingCount() < links.get(bestIndex).getPendingCount() - 1) {
         bestIndex = index;
         bestRank = rank;
       }

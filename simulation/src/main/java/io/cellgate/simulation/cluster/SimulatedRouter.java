@@ -75,6 +75,7 @@ public final class SimulatedRouter extends Member {
                     process,
                     network,
                     new ResultStore(
+                        cluster.getTopology().getShardCount(),
                         cluster.getConfig().readCache().capacityBytes(),
                         cluster.getConfig().readCache().readsPerRefresh()))),
             monitor,
