@@ -10,6 +10,7 @@ import io.cellgate.cli.config.ClusterConfig;
 import io.cellgate.cli.local.ShutdownGuard;
 import io.cellgate.workload.bench.Benchmark;
 import io.cellgate.workload.bench.BenchmarkOptions;
+import io.cellgate.workload.bench.RateFileScenario;
 import io.cellgate.workload.bench.Scenario;
 import io.cellgate.workload.client.Target;
 import io.cellgate.workload.marketplace.Dataset;
@@ -18,6 +19,7 @@ import io.cellgate.workload.report.BenchmarkResult;
 import io.cellgate.workload.report.ServerUsage;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
@@ -98,6 +100,13 @@ final class BenchCommand implements Callable<Integer> {
           "Multiplies the number of connections, which follows from the rate. Default: 1, or 4 with a scenario.")
   private @Nullable Double connectionFactor;
 
+  @Option(
+      names = "--rate-file",
+      paramLabel = "FILE",
+      description =
+          "Take the read rate from FILE, each second. --read-rate then only sizes the connections.")
+  private @Nullable Path rateFile;
+
   @Mixin private BenchScenarioOptions scenarioOptions;
 
   @Mixin private DriverOptions driverOptions;
@@ -148,8 +157,9 @@ final class BenchCommand implements Callable<Integer> {
       throws SQLException, IOException, InterruptedException {
     Dataset dataset = new Dataset(buyerCount, clientIndex, clientCount);
     ScenarioOptions fault = scenarioOptions.createOptions(duration);
-    if (fault != null && (clientCount > 1 || sites != null || loadOnly)) {
-      throw new CommandException("--scenario excludes --client-count, --site and --load-only");
+    if (fault != null && (clientCount > 1 || sites != null || loadOnly || rateFile != null)) {
+      throw new CommandException(
+          "--scenario excludes --client-count, --site, --load-only and --rate-file");
     }
     Duration defaultDuration =
         fault == null ? DEFAULT_DURATION : Duration.ofSeconds(fault.endSecond());
@@ -167,12 +177,16 @@ final class BenchCommand implements Callable<Integer> {
     Target target = driverOptions.createTarget(config);
     ScenarioRun scenario =
         fault == null ? null : new ScenarioRun(fault, options, target, config, admin);
-    Benchmark benchmark =
-        new Benchmark(target, options, scenario == null ? Scenario.NONE : scenario);
+    PrintWriter progress = spec.commandLine().getErr();
+    Scenario faultless =
+        rateFile == null
+            ? Scenario.NONE
+            : new RateFileScenario(rateFile, options, progress::println);
+    Benchmark benchmark = new Benchmark(target, options, scenario == null ? faultless : scenario);
     if (clientIndex == 0) {
       admin.waitUntilServing(SERVING_TIMEOUT);
     }
-    PrintWriter progress = spec.commandLine().getErr();
+
     if (!skipLoad) {
       progress.println("Loading " + dataset.getDatabase() + "...");
       Instant loadStart = Instant.now();

@@ -1,6 +1,7 @@
 package io.cellgate.workload.bench;
 
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.DoubleSupplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -9,15 +10,16 @@ import java.util.random.RandomGenerator;
  * the unclaimed times are the queue, so it needs neither memory nor a dispatcher thread.
  */
 public final class ArrivalSchedule {
-  private final double meanGapNanos;
+  private final DoubleSupplier requestsPerSecond;
   private final AtomicLong lastArrivalNanos;
 
-  public ArrivalSchedule(double requestsPerSecond, long startNanos) {
-    this.meanGapNanos = 1e9 / requestsPerSecond;
+  public ArrivalSchedule(DoubleSupplier requestsPerSecond, long startNanos) {
+    this.requestsPerSecond = requestsPerSecond;
     this.lastArrivalNanos = new AtomicLong(startNanos);
   }
 
   public long claimArrivalNanos(RandomGenerator random) {
+    double meanGapNanos = 1e9 / requestsPerSecond.getAsDouble();
     return lastArrivalNanos.addAndGet(Math.round(random.nextExponential() * meanGapNanos));
   }
 }

@@ -15,6 +15,7 @@ import io.cellgate.workload.report.Histograms;
 import io.cellgate.workload.report.RequestClass;
 import io.cellgate.workload.report.ServerSampler;
 import io.cellgate.workload.report.ServerUsage;
+import io.cellgate.workload.report.StalenessSample;
 import io.cellgate.workload.report.TimelineRecorder;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -43,6 +44,7 @@ public final class Benchmark {
   private final TimelineRecorder timeline = new TimelineRecorder();
   private final ServerSampler serverSampler = new ServerSampler();
 
+  private final List<StalenessSample> stalenessSamples = new ArrayList<>();
   private final double readRate;
   private final Scenario scenario;
   private final List<RequestStream> streams;
@@ -130,7 +132,9 @@ public final class Benchmark {
   private List<Client> createClients(RunContext context) {
     List<Client> clients = new ArrayList<>();
     for (RequestStream stream : streams) {
-      ArrivalSchedule schedule = new ArrivalSchedule(stream.rate(), stream.start().toNanos());
+      ArrivalSchedule schedule =
+          new ArrivalSchedule(
+              () -> stream.rate() * scenario.getRateFactor(), stream.start().toNanos());
       for (int i = 0; i < stream.connectionCount(); i++) {
         clients.add(new Client(context, stream, clients.size(), schedule));
       }
@@ -155,12 +159,15 @@ public final class Benchmark {
       throws SQLException, InterruptedException {
     RunClock clock =
         new RunClock(System.nanoTime() + getStartDelay().plus(options.warmup()).toNanos());
-    RunControl control = new RunControl(clock, routerSelector);
+    RunControl control = new RunControl(clock, routerSelector, timeline);
     List<Tasks.Task> tasks = new ArrayList<>();
     clients.forEach(client -> tasks.add(() -> client.run(clock)));
     tasks.add(() -> scenario.run(control));
     tasks.add(() -> Tasks.runOnPlatformThreads(List.of(() -> sampleUsage(clock, serverUsage))));
+    routerSelector.setUnreachableListener(
+        router -> clients.forEach(client -> client.abortRequest(router)));
     Tasks.runAll(tasks, List.of());
+    sampleStaleness(clock);
     return control.getEvents();
   }
 
@@ -178,16 +185,24 @@ public final class Benchmark {
   private void sampleUsage(RunClock clock, Supplier<Map<String, ServerUsage>> serverUsage)
       throws InterruptedException {
     clock.sleepUntil(0);
-    checker.getFindings().resetStaleness();
+    var _ = checker.getFindings().takeStalenessMicros();
     Duration initialCpuTime = getProcessCpuTime();
     int endSecond = Math.toIntExact(options.duration().toSeconds());
     for (int due = 0; due < endSecond + SAMPLE_INTERVAL_SECONDS; due += SAMPLE_INTERVAL_SECONDS) {
       int second = Math.min(due, endSecond);
       clock.sleepUntil(SECONDS.toNanos(second));
       clientCpuTime = getProcessCpuTime().minus(initialCpuTime);
+      sampleStaleness(clock);
       serverSampler.addSample(clock.getElapsedSeconds(), serverUsage.get());
       timeline.closeIntervals(second - Math.toIntExact(options.requestTimeout().toSeconds()) - 1);
     }
+  }
+
+  private void sampleStaleness(RunClock clock) {
+    stalenessSamples.add(
+        new StalenessSample(
+            clock.getElapsedSeconds(),
+            Histograms.encode(checker.getFindings().takeStalenessMicros())));
   }
 
   private BenchmarkResult createResult(List<Event> events) {
@@ -202,7 +217,7 @@ public final class Benchmark {
         List.of(options.dataset().getClientIndex()),
         clientCpuTime.toMillis() / 1000.0,
         timeline.getIntervals(),
-        List.of(Histograms.encode(findings.getStalenessMicros())),
+        stalenessSamples,
         timeline.getErrors(),
         findings.getViolationCounts(),
         findings.getExamples(),

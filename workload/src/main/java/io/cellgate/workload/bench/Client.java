@@ -20,6 +20,11 @@ final class Client implements AutoCloseable {
   private final ArrivalSchedule schedule;
   private @Nullable RequestExecutor executor;
 
+  /** The request in progress, guarded by this client's monitor. */
+  private @Nullable RunningRequest running;
+
+  private record RunningRequest(Thread thread, RouterAddress router) {}
+
   Client(RunContext context, RequestStream stream, int clientNumber, ArrivalSchedule schedule) {
     this.context = context;
     this.stream = stream;
@@ -29,7 +34,14 @@ final class Client implements AutoCloseable {
 
   /** Returns a connection to the router that this client should use now. */
   RequestExecutor connect() throws SQLException {
-    RouterAddress router = context.routerSelector().selectRouter(stream.site(), clientNumber);
+    return connectToRouter(selectRouter());
+  }
+
+  private RouterAddress selectRouter() {
+    return context.routerSelector().selectRouter(stream.site(), clientNumber);
+  }
+
+  private RequestExecutor connectToRouter(RouterAddress router) throws SQLException {
     if (executor == null || !executor.getRouter().equals(router)) {
       close();
       executor = RequestExecutor.connect(context, router);
@@ -80,8 +92,40 @@ final class Client implements AutoCloseable {
     }
   }
 
+  /**
+   * Fails a request that waits for {@code router}, as a load balancer resets the connections to a
+   * lost backend. Interrupting a virtual thread closes the socket that it waits for.
+   */
+  synchronized void abortRequest(RouterAddress router) {
+    if (running != null && running.router().equals(router)) {
+      running.thread().interrupt();
+      running = null;
+    }
+  }
+
+  private synchronized RouterAddress startRequest() {
+    RouterAddress router = selectRouter();
+    running = new RunningRequest(Thread.currentThread(), router);
+    return router;
+  }
+
+  private synchronized void finishRequest() {
+    if (running == null) {
+      var _ = Thread.interrupted();
+    }
+    running = null;
+  }
+
   private int executeRequest() throws SQLException {
-    RequestExecutor connected = connect();
+    try {
+      return executeOnRouter(startRequest());
+    } finally {
+      finishRequest();
+    }
+  }
+
+  private int executeOnRouter(RouterAddress router) throws SQLException {
+    RequestExecutor connected = connectToRouter(router);
     try {
       return stream.request().execute(connected);
     } catch (SQLException e) {

@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -34,6 +35,8 @@ final class RouterSelector {
   /** Per site, the routers of each group of clients. */
   private volatile Map<String, List<List<RouterAddress>>> candidatesBySite = Map.of();
 
+  private Consumer<RouterAddress> unreachableListener = _ -> {};
+
   RouterSelector(List<RouterAddress> routers) {
     this.routers = routers;
     updateCandidates();
@@ -50,9 +53,17 @@ final class RouterSelector {
     updateCandidates();
   }
 
+  /** Calls {@code listener} when a router stops answering and its clients have another to use. */
+  synchronized void setUnreachableListener(Consumer<RouterAddress> listener) {
+    unreachableListener = listener;
+  }
+
   synchronized void setReachable(RouterAddress router, boolean reachable) {
     if (reachable ? unreachableRouters.remove(router) : unreachableRouters.add(router)) {
       updateCandidates();
+      if (!reachable && unreachableRouters.size() < routers.size()) {
+        unreachableListener.accept(router);
+      }
     }
   }
 

@@ -3,6 +3,7 @@ package io.cellgate.workload.bench;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.workload.report.Event;
+import io.cellgate.workload.report.TimelineRecorder;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -11,9 +12,11 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 public final class RunControl {
   private final RunClock clock;
   private final RouterSelector routerSelector;
+  private final TimelineRecorder timeline;
   private final Queue<Event> events = new ConcurrentLinkedQueue<>();
 
-  RunControl(RunClock clock, RouterSelector routerSelector) {
+  RunControl(RunClock clock, RouterSelector routerSelector, TimelineRecorder timeline) {
+    this.timeline = timeline;
     this.clock = clock;
     this.routerSelector = routerSelector;
   }
@@ -39,6 +42,10 @@ public final class RunControl {
    */
   public void setEvacuatedShare(String site, double share) {
     routerSelector.setEvacuatedShare(site, share);
+  }
+
+  TimelineRecorder getTimeline() {
+    return timeline;
   }
 
   List<Event> getEvents() {

@@ -11,6 +11,11 @@ public interface Scenario {
     return List.of();
   }
 
+  /** Returns the present multiplier of every stream's rate. Any thread may call it. */
+  default double getRateFactor() {
+    return 1;
+  }
+
   /** Runs on its own thread from the start of the warmup. An exception aborts the run. */
   void run(RunControl control) throws Exception;
 }

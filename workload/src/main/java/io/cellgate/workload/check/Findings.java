@@ -7,8 +7,8 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
-import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
+import org.HdrHistogram.Recorder;
 
 /** What the checkers found: wrong answers, and the staleness of reads. Thread-safe. */
 public final class Findings {
@@ -18,7 +18,7 @@ public final class Findings {
 
   private final Map<Violation, Long> violationCounts = new EnumMap<>(Violation.class);
   private final List<String> examples = new ArrayList<>();
-  private final Histogram stalenessMicros = new ConcurrentHistogram(2);
+  private final Recorder stalenessMicros = new Recorder(2);
 
   public synchronized void recordViolation(Violation violation, String description) {
     violationCounts.merge(violation, 1L, Long::sum);
@@ -49,13 +49,10 @@ public final class Findings {
     return List.copyOf(examples);
   }
 
-  /** Returns the age of the oldest missed write, for each row read that missed any. */
-  public Histogram getStalenessMicros() {
-    return stalenessMicros.copy();
-  }
-
-  /** Discards the staleness samples so far, such as those of a warmup. */
-  public void resetStaleness() {
-    stalenessMicros.reset();
+  /**
+   * Returns the age of the oldest missed write, for each row that missed any since the last call.
+   */
+  public Histogram takeStalenessMicros() {
+    return stalenessMicros.getIntervalHistogram();
   }
 }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.function.DoublePredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -16,7 +17,6 @@ import java.util.stream.Stream;
 /**
  * Everything that one or more client machines recorded in a run.
  *
- * @param stalenessMicros one encoded histogram per client machine
  * @param reconciledCounts the acknowledged writes that were compared with the final state
  */
 public record BenchmarkResult(
@@ -25,7 +25,7 @@ public record BenchmarkResult(
     List<Integer> clientIndexes,
     double clientCpuSeconds,
     List<Interval> intervals,
-    List<byte[]> stalenessMicros,
+    List<StalenessSample> stalenessSamples,
     Map<String, ErrorCount> errors,
     Map<Violation, Long> violationCounts,
     List<String> violationExamples,
@@ -71,13 +71,61 @@ public record BenchmarkResult(
         concatenateLists(clientIndexes, other.clientIndexes),
         clientCpuSeconds + other.clientCpuSeconds,
         concatenateLists(intervals, other.intervals),
-        concatenateLists(stalenessMicros, other.stalenessMicros),
+        concatenateLists(stalenessSamples, other.stalenessSamples),
         mergeMaps(errors, other.errors, ErrorCount::add),
         mergeMaps(violationCounts, other.violationCounts, Long::sum),
         concatenateLists(violationExamples, other.violationExamples),
         mergeMaps(reconciledCounts, other.reconciledCounts, Long::sum),
         serverSamples.isEmpty() ? other.serverSamples : serverSamples,
         concatenateLists(events, other.events));
+  }
+
+  /**
+   * Returns the part of the run from {@code startSecond} to {@code endSecond}, renumbered from 0.
+   * It keeps the whole run's wrong answers, and has no error messages, which are not recorded by
+   * time.
+   */
+  public BenchmarkResult selectPeriod(int startSecond, int endSecond) {
+    if (startSecond < 0 || endSecond <= startSecond || endSecond > durationSeconds) {
+      throw new IllegalArgumentException(
+          "the period from %s s to %s s is empty or outside the run's %s s"
+              .formatted(startSecond, endSecond, durationSeconds));
+    }
+    int periodSeconds = endSecond - startSecond;
+    // A sample is taken a little after the second at which it is due.
+    DoublePredicate isInPeriod = second -> second >= startSecond && second < endSecond + 1;
+    List<ServerSample> samples =
+        serverSamples.stream().filter(sample -> isInPeriod.test(sample.second())).toList();
+    return new BenchmarkResult(
+        periodSeconds,
+        clientCount,
+        clientIndexes,
+        clientCpuSeconds * periodSeconds / durationSeconds,
+        intervals.stream()
+            .filter(interval ->
+                interval.key().second() >= startSecond && interval.key().second() < endSecond)
+            .map(interval -> interval.subtractSeconds(startSecond))
+            .toList(),
+        stalenessSamples.stream()
+            .filter(
+                sample -> isInPeriod.test(sample.second()) && sample.second() >= startSecond + 1)
+            .map(sample -> new StalenessSample(sample.second() - startSecond, sample.micros()))
+            .toList(),
+        Map.of(),
+        violationCounts,
+        violationExamples,
+        reconciledCounts,
+        samples.stream()
+            .map(sample ->
+                new ServerSample(
+                    sample.second() - startSecond,
+                    sample.processCount(),
+                    ServerUsage.ZERO.addProcess(sample.usage(), samples.getFirst().usage())))
+            .toList(),
+        events.stream()
+            .filter(event -> isInPeriod.test(event.second()))
+            .map(event -> new Event(event.second() - startSecond, event.description()))
+            .toList());
   }
 
   private static <T> List<T> concatenateLists(List<T> first, List<T> second) {

@@ -17,4 +17,14 @@ public record Interval(
     byte[] refusalLatencyMicros) {
   /** {@code site} is the clients' own site, even after they have moved to another's router. */
   public record Key(int second, RequestClass requestClass, String site) {}
+
+  Interval subtractSeconds(int seconds) {
+    return new Interval(
+        new Key(key.second() - seconds, key.requestClass(), key.site()),
+        selectCount,
+        refusedCount,
+        failedCount,
+        latencyMicros,
+        refusalLatencyMicros);
+  }
 }

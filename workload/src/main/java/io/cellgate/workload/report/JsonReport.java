@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The JSON form of a result: a summary, a per-second timeline, and the raw data for merging. */
 public final class JsonReport {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
   private static final ObjectMapper MAPPER =
       JsonMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)

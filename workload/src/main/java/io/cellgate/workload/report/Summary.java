@@ -44,7 +44,9 @@ public record Summary(
       writeCount += requestClass.isRead() ? 0 : requests.successCount();
     }
     double readsPerSecond = readCount / result.durationSeconds();
-    Histogram stalenessMicros = Histograms.decodeSum(result.stalenessMicros());
+    Histogram stalenessMicros =
+        Histograms.decodeSum(
+            result.stalenessSamples().stream().map(StalenessSample::micros).toList());
     return new Summary(
         result.getWrongAnswerCount(),
         readsPerSecond,

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.HdrHistogram.Histogram;
 
 /** Collects the outcome of every request into {@link Interval}s. Thread-safe. */
@@ -71,6 +72,19 @@ public final class TimelineRecorder {
   public synchronized List<Interval> getIntervals() {
     closeIntervals(Integer.MAX_VALUE);
     return closedIntervals.stream().filter(interval -> interval.key().second() >= 0).toList();
+  }
+
+  /** Returns the second of the newest compressed interval, or {@link Integer#MIN_VALUE}. */
+  public synchronized int getLastClosedSecond() {
+    return closedIntervals.stream()
+        .mapToInt(interval -> interval.key().second())
+        .max()
+        .orElse(Integer.MIN_VALUE);
+  }
+
+  public synchronized RequestSummary summarizeClosed(Predicate<Interval.Key> filter) {
+    return RequestSummary.summarize(
+        closedIntervals.stream().filter(interval -> filter.test(interval.key())).toList());
   }
 
   /** Returns the errors by code and SQLSTATE. */

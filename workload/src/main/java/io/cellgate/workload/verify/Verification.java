@@ -140,7 +140,7 @@ public final class Verification {
       double rate,
       double busySeconds,
       List<Operation.Kind> kinds) {
-    ArrivalSchedule schedule = new ArrivalSchedule(rate, 0);
+    ArrivalSchedule schedule = new ArrivalSchedule(() -> rate, 0);
     List<Tasks.Task> clients = new ArrayList<>();
     for (int i = 0; i < 4 + rate * busySeconds; i++) {
       RecordingSession session =

@@ -42,7 +42,7 @@ class MixTest {
 
   @Test
   void arrivalsFollowTheRateHoweverLateTheyAreClaimed() {
-    ArrivalSchedule schedule = new ArrivalSchedule(100_000, 0);
+    ArrivalSchedule schedule = new ArrivalSchedule(() -> 100_000, 0);
     long arrivalCount =
         LongStream.generate(() -> schedule.claimArrivalNanos(random))
             .takeWhile(nanos -> nanos < SECONDS.toNanos(10))

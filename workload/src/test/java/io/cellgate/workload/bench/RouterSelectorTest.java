@@ -3,6 +3,7 @@ package io.cellgate.workload.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.workload.client.RouterAddress;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -12,6 +13,15 @@ class RouterSelectorTest {
   private final RouterAddress routerB = new RouterAddress("b", "127.0.0.1", 2);
   private final RouterAddress routerC = new RouterAddress("c", "127.0.0.1", 3);
   private final RouterSelector selector = new RouterSelector(List.of(routerA, routerB, routerC));
+
+  @Test
+  void reportsUnreachableRouterOnlyWhileAnotherIsLeft() {
+    List<RouterAddress> reported = new ArrayList<>();
+    selector.setUnreachableListener(reported::add);
+    List.of(routerA, routerA, routerB, routerC)
+        .forEach(router -> selector.setReachable(router, false));
+    assertThat(reported).containsExactly(routerA, routerB);
+  }
 
   @Test
   void movesAnUnreachableRoutersClientsEvenlyAndBack() {

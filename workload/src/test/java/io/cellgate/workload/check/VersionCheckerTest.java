@@ -9,6 +9,7 @@ import io.cellgate.workload.marketplace.VersionedRow;
 import io.cellgate.workload.marketplace.VersionedTable;
 import java.util.List;
 import java.util.Map;
+import org.HdrHistogram.Histogram;
 import org.junit.jupiter.api.Test;
 
 class VersionCheckerTest {
@@ -27,9 +28,10 @@ class VersionCheckerTest {
       checkVersion(version, 6000);
     }
     assertThat(findings.getViolationCounts()).isEmpty();
-    assertThat(findings.getStalenessMicros().getTotalCount()).isEqualTo(2);
-    assertThat(findings.getStalenessMicros().getMinValue()).isBetween(3_950_000L, 4_000_000L);
-    assertThat(findings.getStalenessMicros().getMaxValue()).isBetween(5_000_000L, 5_050_000L);
+    Histogram stalenessMicros = findings.takeStalenessMicros();
+    assertThat(stalenessMicros.getTotalCount()).isEqualTo(2);
+    assertThat(stalenessMicros.getMinValue()).isBetween(3_950_000L, 4_000_000L);
+    assertThat(stalenessMicros.getMaxValue()).isBetween(5_000_000L, 5_050_000L);
   }
 
   @Test

@@ -73,6 +73,24 @@ class ReportTest {
     return new ServerUsage(1000, 0, SECONDS.toNanos(cpuSeconds), 0, 3 * cpuSeconds, cpuSeconds, 0);
   }
 
+  @Test
+  void selectsPeriodOfTheRun() {
+    recordSuccesses(new Interval.Key(4, RequestClass.POINT_READ, "a"), 1, 1);
+    recordSuccesses(new Interval.Key(5, RequestClass.POINT_READ, "a"), 20, 1);
+    recordSuccesses(new Interval.Key(9, RequestClass.POINT_READ, "a"), 300, 1);
+    sampler.addSample(0.1, Map.of("node", new ServerUsage(0, 0, 0, 0, 0, 0, 0)));
+    sampler.addSample(5.1, Map.of("node", new ServerUsage(0, 0, 70, 0, 0, 0, 0)));
+    sampler.addSample(9.1, Map.of("node", new ServerUsage(0, 0, 100, 0, 0, 0, 0)));
+    BenchmarkResult period = createResult(0).selectPeriod(5, 9);
+
+    assertThat(period.summarizeSeconds(_ -> true).keySet()).containsExactly(0);
+    assertThat(Summary.compute(period).readsPerSecond()).isEqualTo(5);
+    assertThat(period.serverSamples().getLast().usage().cpuNanos()).isEqualTo(30);
+    assertThat(period.getWrongAnswerCount()).isEqualTo(1);
+    assertThatThrownBy(() -> period.selectPeriod(0, 5))
+        .hasMessageContaining("outside the run's 4 s");
+  }
+
   private void recordSuccesses(Interval.Key key, int count, int latencyMillis) {
     for (int i = 0; i < count; i++) {
       timeline.recordSuccess(key, 1, MILLISECONDS.toNanos(latencyMillis));
