@@ -94,5 +94,16 @@ query and one write in 13, and each seed picks its `collation_connection`.
 | 20000-20199 | 100,000 | 1 | Real cluster. A defect of the test: `DISTINCT` chose `'a'` and MariaDB `'a\0\0\0'`, which the collation finds equal but the test's folding did not. It now drops NUL |
 | 21000-21199 | 100,000 | 2 | Real cluster. MariaDB makes `ROUND(bigint, -1)` a DECIMAL, and its `FIELD` finds -1 equal to 2^64 - 1. Both are now documented and not generated |
 | 22000-22199 | 100,000 | 0 | Real cluster, unseen seeds; 8,143 refused |
+| 20000-20199, 21000-21199 | 200,000 | 1 | With the narrower exclusions below. `AVG(ROUND(-(3 - 5), 2))` has 4 fractional digits, and 6 in MariaDB, which negates a negative constant as a DECIMAL. Documented, and still generated |
 
 Each run on new seeds found rarer cases, so more remain at about this rate. Mixed types are checked one operation deep.
+
+## Review of the edits that followed the last three mismatches
+
+The test was edited after seeds 20000-21199 failed, and then passed on other seeds. A reviewer who had not written the edits checked them.
+
+| Edit | Finding | Now |
+|---|---|---|
+| Grouped strings are folded without NUL | As strict as before. Folding only hides which member stands for a group, and a wrong merge changes the row count | Kept |
+| Every `ROUND` of an integer was wrapped in a `CAST` | The difference is MariaDB's own (its commit 9840bb21ef) and needs negative digits. The cast also hid the result type for other digits | Only `ROUND(x, -1)` is cast |
+| `FIELD` was dropped from mixed types | Not specific to MariaDB, as the comment said: the older MySQL sources that were found have the same signed comparison. The docs rightly list it as cellgate's choice. All of `FIELD`'s conversions had become unchecked | Only 64-bit operands are left out |

@@ -14,7 +14,8 @@ enum Domain {
       """
       ({integer} + {integer})|({integer} - {integer})|({integer} * {count})|(- {integer})
       ({integer} DIV {divisor})|({integer} % {divisor})|({decimal} DIV {divisor})|ABS({integer})
-      SIGN({number})|CAST({decimal} AS SIGNED)|CAST({integer} AS SIGNED)|CAST(ROUND({integer}, {digits}) AS SIGNED)
+      SIGN({number})|CAST({decimal} AS SIGNED)|CAST({integer} AS SIGNED)
+      ROUND({integer}, {scale})|CAST(ROUND({integer}, -1) AS SIGNED)
       CHAR_LENGTH({any})|LENGTH({any})|LOCATE({ascii}, {ascii})|INSTR({ascii}, {ascii})
       LOCATE({ascii}, {ascii}, {count})|YEAR({date})|MONTH({date})|DAY({date})|QUARTER({date})
       DAYOFWEEK({date})|WEEKDAY({date})|DAYOFYEAR({date})|HOUR({date})|MINUTE({time})|SECOND({time})

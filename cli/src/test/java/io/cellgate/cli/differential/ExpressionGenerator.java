@@ -26,6 +26,8 @@ final class ExpressionGenerator {
           Map.entry("count", "0|1|2|3|5|-1|-2|12"),
           Map.entry("mixed_count", "{count}|1.5|-2.5|2.5e0|'12'|'1.5'|'12abc'|'abc'|0x10"),
           Map.entry("digits", "0|1|2|3|-1"),
+          // MariaDB's ROUND of a BIGINT is a DECIMAL for negative digits, and MySQL's an integer.
+          Map.entry("scale", "0|1|2|3"),
           Map.entry("divisor", "2|3|-4|7|10"),
           Map.entry("ascii", "'a'|'B'|'abcabc'|','|'bc'|' '|'x,y'"),
           Map.entry("numeric_text", "'1'|'2.5'|'-7'|'1e1'|' 3'|'042'"),

@@ -13,11 +13,11 @@ final class MixedTypeGenerator {
       Set.of(
           "unit", "field", "comparison", "not", "json", "json_path", "date_format", "mixed_count");
 
+  private static final List<Domain> DOMAINS = List.of(Domain.values());
   private static final List<String> OPERATIONS =
       ExpressionGenerator.getOperations()
           // MariaDB's Unix times end in 2038, and its times at 838:59:59.999999.
-          // Its FIELD finds -1 equal to 2^64 - 1.
-          .filter(template -> !template.matches("(FROM_UNIXTIME|TIMEDIFF|FIELD).*"))
+          .filter(template -> !template.matches("(FROM_UNIXTIME|TIMEDIFF).*"))
           .map(MixedTypeGenerator::avoidKnownDifferences)
           .toList();
 
@@ -40,14 +40,20 @@ final class MixedTypeGenerator {
   /** Returns the operation and then its operands, so that a mismatch shows their values. */
   String generateSelectList() {
     List<String> items = new ArrayList<>();
+    String template = expressions.choose(OPERATIONS);
+    // Both servers' FIELD compares integers as signed, so -1 equals 2^64 - 1.
+    List<Domain> domains =
+        DOMAINS.stream()
+            .filter(domain -> domain != Domain.WIDE_INTEGER || !template.startsWith("FIELD"))
+            .toList();
     String operation =
         ExpressionGenerator.PLACEHOLDER
-            .matcher(expressions.choose(OPERATIONS))
+            .matcher(template)
             .replaceAll(match -> {
               if (FIXED_PLACEHOLDERS.contains(match.group(1)) || random.nextInt(4) == 0) {
                 return Matcher.quoteReplacement(expressions.expandPlaceholder(match.group(1), 0));
               }
-              items.add(generateOperand());
+              items.add(generateOperand(domains));
               return Matcher.quoteReplacement(items.getLast());
             });
     items.addFirst(operation);
@@ -55,7 +61,11 @@ final class MixedTypeGenerator {
   }
 
   String generateOperand() {
-    Domain domain = expressions.choose(List.of(Domain.values()));
+    return generateOperand(DOMAINS);
+  }
+
+  private String generateOperand(List<Domain> domains) {
+    Domain domain = expressions.choose(domains);
     // In MariaDB, only the 0x form of a hexadecimal literal is a number.
     return random.nextInt(5) == 0
         ? expressions.choose(domain.getBoundaryLiterals()).replaceFirst("^x'.*", "0x7A")
@@ -75,6 +85,6 @@ final class MixedTypeGenerator {
         // It prints another number of fractional digits when the date is a string.
         .replaceFirst(".*(INTERVAL|TIMESTAMPADD).*", "CAST($0 AS DATETIME(6))")
         // It widens an integer that overflows when rounded.
-        .replace("{digits}", "1");
+        .replaceFirst("\\{digits}|\\{scale}|(?<=, )-1(?=\\) AS)", "1");
   }
 }
