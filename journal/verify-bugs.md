@@ -60,10 +60,7 @@ holds a long snapshot.
 - Building or dropping an index fails every open transaction that goes on to read that table with error 1412, long snapshots
   included. That is documented and gives no wrong answer, and it is not fixed. When index rebuilds were added to the traffic they
   failed an eighth of the long snapshots, so 1412 counts as a conflict, like 1213.
-- The first power-loss run reported `LOW_AVAILABILITY` (64 to 72%) and `LONG_OUTAGE` (37 s), and no other anomaly, in 313,103
-  operations. It had three losses of all machines and three of one site in five minutes. The last site loss came while the copies
-  were still unverified after a loss of all machines, and then a shard needs all five. The run in docs/verify.md lets the
-  cluster recover between losses, with the same limits.
+- The first power-loss run failed on availability: see [power-loss.md](power-loss.md).
 
 ## Does `verify` find planted bugs?
 

@@ -14,6 +14,7 @@ import io.cellgate.cli.verify.RepeatedExports;
 import io.cellgate.workload.verify.Recording;
 import io.cellgate.workload.verify.Verification;
 import io.cellgate.workload.verify.check.Availability;
+import io.cellgate.workload.verify.history.HistoryFile;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -128,7 +129,7 @@ final class VerifyCommand implements Callable<Integer> {
     progress.println(
         "Recording %s s with seed %s to %s".formatted(duration.toSeconds(), runSeed, file));
     verification.recordHistory(file, activities);
-    VerifyLimits.checkHistory(file, limits, spec.commandLine().getOut());
+    VerifyLimits.checkHistory(file, HistoryFile.read(file), limits, spec.commandLine().getOut());
     verification.dropDatabase();
   }
 

@@ -5,8 +5,6 @@ import io.cellgate.workload.verify.check.Availability;
 import io.cellgate.workload.verify.check.HistoryChecker;
 import io.cellgate.workload.verify.check.VerdictReport;
 import io.cellgate.workload.verify.history.History;
-import io.cellgate.workload.verify.history.HistoryFile;
-import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -35,10 +33,12 @@ final class VerifyLimits {
     return new Availability.Limits(minPercent, maxOutage);
   }
 
-  /** Prints the verdict on the history in {@code file}, then fails if it has a violation. */
-  static void checkHistory(Path file, Availability.Limits limits, PrintWriter output)
-      throws IOException {
-    History history = HistoryFile.read(file);
+  /**
+   * Prints the verdict on {@code history}, read from {@code file}, then fails if it has a
+   * violation.
+   */
+  static void checkHistory(
+      Path file, History history, Availability.Limits limits, PrintWriter output) {
     HistoryChecker.Verdict verdict = HistoryChecker.checkHistory(history, limits);
     output.println(VerdictReport.formatVerdict(history, verdict));
     if (!verdict.hasPassed()) {

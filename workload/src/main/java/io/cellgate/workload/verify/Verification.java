@@ -80,15 +80,16 @@ public final class Verification {
   /** Runs the clients and {@code activities} in a new database, then reads every list. */
   public void recordHistory(Path file, List<Recording.Activity> activities)
       throws IOException, SQLException, InterruptedException {
-    History.Header header;
+    List<Integer> shardsBySlot;
     try (RetryingConnection connection = target.openRetryingConnection()) {
-      header =
-          new History.Header(options.seed(), table.database(), connection.run(table::createTable));
+      shardsBySlot = connection.run(table::createTable);
     }
+    RunClock clock = new RunClock(System.nanoTime());
+    History.Header header =
+        new History.Header(
+            options.seed(), System.currentTimeMillis(), table.database(), shardsBySlot);
     try (HistoryFile historyFile = new HistoryFile(file, header)) {
-      Recording recording =
-          new Recording(
-              new RunClock(System.nanoTime()), options.duration().toNanos(), table, historyFile);
+      Recording recording = new Recording(clock, options.duration().toNanos(), table, historyFile);
       List<Tasks.Task> tasks = new ArrayList<>();
       activities.forEach(activity -> tasks.add(() -> activity.run(recording)));
       for (int routerIndex = 0; routerIndex < target.routers().size(); routerIndex++) {

@@ -8,8 +8,14 @@ public record History(
     List<Operation> operations,
     List<Event.Fault> faults,
     List<Event.ClusterFailure> clusterFailures) {
-  /** {@code shardsBySlot} has the shard of each value of the shard key. */
-  public record Header(long seed, String database, List<Integer> shardsBySlot) {
+  /**
+   * Identifies the run.
+   *
+   * @param startEpochMillis the wall clock at time 0, used only to align a {@link FaultLog}
+   * @param shardsBySlot the shard of each value of the shard key
+   */
+  public record Header(
+      long seed, long startEpochMillis, String database, List<Integer> shardsBySlot) {
     public int getShard(long key) {
       return shardsBySlot.get(Math.floorMod(key, shardsBySlot.size()));
     }

@@ -29,7 +29,7 @@ import java.util.zip.ZipException;
 
 /** A history on disk: gzip-compressed JSON lines, with a versioned header first. Thread-safe. */
 public final class HistoryFile implements AutoCloseable {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final int BUFFER_BYTES = 1 << 16;
   private static final ObjectMapper MAPPER =
       JsonMapper.builder()

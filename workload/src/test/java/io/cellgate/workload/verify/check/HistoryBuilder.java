@@ -124,7 +124,10 @@ final class HistoryBuilder {
 
   History build() {
     return new History(
-        new History.Header(7, "test", List.of(0, 1)), operations, faults, clusterFailures);
+        new History.Header(7, 1_000_000, "test", List.of(0, 1)),
+        operations,
+        faults,
+        clusterFailures);
   }
 
   HistoryChecker.Verdict check() {

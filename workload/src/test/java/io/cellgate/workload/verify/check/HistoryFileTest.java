@@ -47,9 +47,9 @@ class HistoryFileTest {
   void refusesAnotherVersionAndAnotherKindOfFile() throws IOException {
     Path file = directory.resolve("history.jsonl.gz");
     try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(file))) {
-      output.write("{\"format_version\": 2}\n".getBytes(UTF_8));
+      output.write("{\"format_version\": 1}\n".getBytes(UTF_8));
     }
-    assertThatThrownBy(() -> HistoryFile.read(file)).hasMessageContaining("format_version 1");
+    assertThatThrownBy(() -> HistoryFile.read(file)).hasMessageContaining("format_version 2");
     Files.writeString(file, "plain text");
     assertThatThrownBy(() -> HistoryFile.read(file)).hasMessageContaining("not a complete history");
   }
