@@ -115,12 +115,14 @@ class ExportFaultIT {
   }
 
   @Test
-  void resumesAtTheSameCutAfterItAndEveryNodeWereKilled() throws Exception {
+  void resumesAtTheSameCutAfterIndexChangesAndAKillOfEveryProcess() throws Exception {
     try (ExportProcess export = new ExportProcess(cluster, output, SLOW_SELECTION)) {
       export.waitUntilMidway("buyers");
       export.kill();
       export.assertUnfinished();
     }
+    executeDdl("CREATE INDEX by_balance ON seller_balances (balance_cents)");
+    executeDdl("DROP INDEX by_balance ON seller_balances");
     cluster.kill(cluster.getConfig().getProcessIds().toArray(String[]::new));
     cluster.startStopped();
     traffic.waitForCommits();
@@ -193,11 +195,13 @@ class ExportFaultIT {
   }
 
   @Test
-  void sqlSnapshotOutlivesTheHistoryAndARestartOfEveryNode() throws Exception {
+  void sqlSnapshotOutlivesTheHistoryADroppedIndexAndARestartOfEveryNode() throws Exception {
     try (Connection connection = cluster.connect("c", DATASET.getDatabase());
         Statement statement = connection.createStatement()) {
+      statement.execute("CREATE INDEX by_amount ON payments (amount_cents)");
       statement.execute("START TRANSACTION WITH CONSISTENT SNAPSHOT");
       String payments = sumAmounts(connection, "payments");
+      executeDdl("DROP INDEX by_amount ON payments");
       // 16 MB, which is more than the sockets hold, so that the scan waits for this consumer.
       statement.setFetchSize(Integer.MIN_VALUE);
       int rowCount = 0;
@@ -216,6 +220,8 @@ class ExportFaultIT {
       cluster.startStopped();
       traffic.waitForCommits();
       assertThat(sumAmounts(connection, "payments")).isEqualTo(payments);
+      assertThat(sumAmounts(connection, "payments FORCE INDEX (by_amount) WHERE amount_cents > 0"))
+          .isEqualTo(payments);
     }
   }
 
@@ -241,6 +247,12 @@ class ExportFaultIT {
   private void waitForHolderInEverySite() {
     Waiting.waitUntil(
         "every site holds the cut", () -> Set.copyOf(findHolderSites().values()).size() == 3);
+  }
+
+  private void executeDdl(String statement) throws SQLException {
+    try (Connection connection = cluster.connect("a", DATASET.getDatabase())) {
+      Queries.execute(connection, statement);
+    }
   }
 
   private static String sumAmounts(Connection connection, String table) throws SQLException {

@@ -189,7 +189,7 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
   }
 
   private Execution createExecution() {
-    Catalog catalog = state.getCatalog();
+    Catalog catalog = transaction.getCatalog();
     catalogGeneration = catalog.getGeneration();
     CompiledPlan compiled = requireNonNull(template).getPlan(catalog, parameters, state);
     columns = compiled.columns();
@@ -208,7 +208,7 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
   }
 
   private void refreshCatalog(Predicate<Catalog> isSufficient, Consumer<Catalog> next) {
-    state.refreshCatalog(
+    transaction.refreshCatalog(
         isSufficient,
         Callback.of(catalog -> responder.runGuarded(() -> next.accept(catalog)), this::sendError));
   }

@@ -223,7 +223,7 @@ final class Session implements CommandHandler {
       respond.accept(ResultColumns.NONE);
       return;
     }
-    Catalog catalog = state.getCatalog();
+    Catalog catalog = state.transaction.getCatalog();
     ResultColumns columns;
     try {
       columns =
@@ -233,7 +233,7 @@ final class Session implements CommandHandler {
         throw e;
       }
       Predicate<Catalog> isNewer = other -> other.getGeneration() != catalog.getGeneration();
-      state.refreshCatalog(
+      state.transaction.refreshCatalog(
           isNewer,
           responder.continueWith(refreshed -> {
             if (!isNewer.test(refreshed)) {

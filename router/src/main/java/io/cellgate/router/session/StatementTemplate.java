@@ -93,9 +93,10 @@ final class StatementTemplate {
     }
     CompiledPlan compiled = createPlan(catalog, parameters, state);
     if (compiled.plan().isCacheable() && !isMetadataQuery) {
+      // The plan of a long snapshot's older catalog must not evict those of other connections.
       plans =
           Stream.concat(Stream.of(compiled), cachedPlans.stream())
-              .filter(plan -> plan.catalogGeneration() == catalog.getGeneration())
+              .filter(plan -> plan.catalogGeneration() >= catalog.getGeneration())
               .limit(MAX_PLANS)
               .toList();
     }

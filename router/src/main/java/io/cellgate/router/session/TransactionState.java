@@ -9,9 +9,11 @@ import io.cellgate.core.shard.Transaction;
 import io.cellgate.mysql.StatusFlags;
 import io.cellgate.sql.ast.AccessLevel;
 import io.cellgate.sql.catalog.Catalog;
+import io.cellgate.sql.catalog.CatalogReader;
 import io.cellgate.sql.plan.Plan;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +41,9 @@ final class TransactionState {
 
   /** The same object as {@link #session} if that runs on primaries, else null. */
   private @Nullable Transaction transaction;
+
+  /** The catalog at the cut of the open long snapshot, else null. Later DDL does not affect it. */
+  private @Nullable Catalog snapshotCatalog;
 
   /** The minimum position with which {@link #session} was opened. */
   private long minPosition;
@@ -75,6 +80,20 @@ final class TransactionState {
   /** Returns the position of the open transaction's snapshot, or 0 if it has none yet. */
   long getSnapshotPosition() {
     return session == null ? 0 : session.getPosition();
+  }
+
+  /** Returns the catalog with which the next statement is planned. */
+  Catalog getCatalog() {
+    return snapshotCatalog == null ? state.getCatalog() : snapshotCatalog;
+  }
+
+  /** Like {@link SessionState#refreshCatalog}, but the catalog of a long snapshot never changes. */
+  void refreshCatalog(Predicate<Catalog> isSufficient, Callback<Catalog> callback) {
+    if (snapshotCatalog == null) {
+      state.refreshCatalog(isSufficient, callback);
+    } else {
+      callback.onSuccess(snapshotCatalog);
+    }
   }
 
   int getStatusFlags() {
@@ -121,10 +140,22 @@ final class TransactionState {
   void beginLongSnapshot(Callback<Long> callback) {
     acquirePermit(state.server.longSnapshotPermits, "long snapshots");
     kind = Kind.LONG_SNAPSHOT;
-    minPosition = Math.max(state.getPosition(), state.getCatalog().getPosition());
-    Consumer<ShardSession> onOpen =
-        snapshot -> {
+    Catalog cached = state.getCatalog();
+    minPosition = Math.max(state.getPosition(), cached.getPosition());
+    state.loop.cluster.openLongSnapshot(
+        minPosition,
+        state.getSettings().maxStalenessNanos,
+        Callback.of(
+            snapshot -> attachLongSnapshot(snapshot, cached, callback),
+            error -> endWithError(error, callback)));
+  }
+
+  /** The cut of {@code snapshot} includes {@code cached}, and possibly later DDL. */
+  private void attachLongSnapshot(ShardSession snapshot, Catalog cached, Callback<Long> callback) {
+    Consumer<Catalog> onCatalog =
+        catalog -> {
           attachSession(snapshot);
+          snapshotCatalog = catalog;
           isPinned = true;
           state.raisePosition(snapshot.getPosition());
           if (state.connection.isClosed()) {
@@ -132,10 +163,13 @@ final class TransactionState {
           }
           callback.onSuccess(state.getPosition());
         };
-    state.loop.cluster.openLongSnapshot(
-        minPosition,
-        state.getSettings().maxStalenessNanos,
-        Callback.of(onOpen, error -> endWithError(error, callback)));
+    Consumer<DatabaseException> onFailure =
+        error -> {
+          snapshot.close();
+          endWithError(error, callback);
+        };
+    int shard = state.loop.loop.getRandom().nextInt(state.loop.cluster.getShardCount());
+    CatalogReader.readCatalog(snapshot, shard, cached, Callback.of(onCatalog, onFailure));
   }
 
   /** Returns the session for a statement that was planned with {@code catalog}. */
@@ -323,6 +357,7 @@ final class TransactionState {
     ShardSession closing = session;
     session = null;
     transaction = null;
+    snapshotCatalog = null;
     isPinned = false;
     if (closing != null) {
       closing.close();

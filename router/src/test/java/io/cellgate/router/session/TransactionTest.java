@@ -83,6 +83,30 @@ class TransactionTest extends SessionFixture {
     assertThat(cluster.takeOpenedKinds()).containsExactly(TRANSACTION, LONG_SNAPSHOT);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE INDEX added ON stock (quantity, id)",
+        "DROP INDEX by_quantity ON stock",
+        "ALTER TABLE stock ADD note INT",
+        "RENAME TABLE stock TO renamed",
+        "TRUNCATE stock",
+        "DROP TABLE stock"
+      })
+  void longSnapshotKeepsTheDefinitionsAndRowsOfItsCut(String change) throws SQLException {
+    execute(connection, "CREATE INDEX by_quantity ON stock (quantity)");
+    String definition = queryRow(connection, "SHOW CREATE TABLE stock");
+    String query = "SELECT * FROM stock FORCE INDEX (by_quantity) WHERE quantity > 0 ORDER BY id";
+    List<String> expected = queryRows(connection, query);
+    execute(connection, "START TRANSACTION WITH CONSISTENT SNAPSHOT");
+    execute(server.connect(), INCREMENT, change, "CREATE TABLE later (id INT PRIMARY KEY)");
+
+    assertThat(queryRow(connection, "SHOW CREATE TABLE stock")).isEqualTo(definition);
+    assertThat(queryRows(connection, query)).isEqualTo(expected);
+    assertFails(connection, "SELECT * FROM later", 1146);
+    execute(connection, "COMMIT", "SELECT * FROM later");
+  }
+
   @Test
   void writesAreVisibleToOthersOnlyAfterCommit() throws SQLException {
     Connection other = server.connect();

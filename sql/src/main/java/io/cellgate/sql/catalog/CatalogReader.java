@@ -37,7 +37,13 @@ public final class CatalogReader {
 
   /** Reads the whole catalog as {@code session} sees it. */
   public static void readCatalog(ShardSession session, int shard, Callback<Catalog> callback) {
-    readCatalog(session, shard, false, Catalog.createInitial(), callback);
+    readCatalog(session, shard, Catalog.createInitial(), callback);
+  }
+
+  /** Like the above, but costs one point read if {@code known}, which is no newer, is equal. */
+  public static void readCatalog(
+      ShardSession session, int shard, Catalog known, Callback<Catalog> callback) {
+    readCatalog(session, shard, false, known, callback);
   }
 
   /** If {@code lock} is set, no other DDL commits until {@code session} ends. */
