@@ -24,6 +24,7 @@ import org.rocksdb.RocksDB;
  * #flush} throws {@link UncheckedIOException}; both work again seconds after space is freed.
  */
 public final class RocksEngine implements Engine {
+  private static final String CHECKPOINT_DIRECTORY = "checkpoints";
   private static final int CACHE_SHARD_BITS = 1;
   private static final double CACHE_INDEX_RATIO = 0.5;
 
@@ -55,7 +56,10 @@ public final class RocksEngine implements Engine {
     this.cache = new LRUCache(cacheBytes, CACHE_SHARD_BITS, false, CACHE_INDEX_RATIO);
     this.checkpoints =
         new RocksCheckpoints(
-            root.resolve("checkpoints"), disposalExecutor, handles, () -> getActive().getPath());
+            root.resolve(CHECKPOINT_DIRECTORY),
+            disposalExecutor,
+            handles,
+            () -> getActive().getPath());
   }
 
   /**
@@ -87,6 +91,11 @@ public final class RocksEngine implements Engine {
   /** Deletes the closed engine in {@code root}, so that {@link #open} creates an empty one. */
   public static void destroy(Path root) {
     EngineDirectory.deleteTree(root);
+  }
+
+  /** Deletes the checkpoints of the closed engine in {@code root}, which needs no free space. */
+  public static void deleteCheckpoints(Path root) {
+    EngineDirectory.deleteTree(root.resolve(CHECKPOINT_DIRECTORY));
   }
 
   private void openActiveGeneration() throws IOException {

@@ -10,6 +10,7 @@ import io.cellgate.cli.config.DataDirectory;
 import io.cellgate.cli.config.DurableFiles;
 import io.cellgate.cli.config.Faults;
 import io.cellgate.cli.config.ProcessConfig;
+import io.cellgate.cli.config.StartupSpace;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.lang.ProcessBuilder.Redirect;
@@ -163,12 +164,15 @@ public final class ProcessLauncher {
       return true;
     }
     if (!process.isAlive() && directory.findPid() == null) {
+      // On a full disk, the process cannot log why it exited.
+      Path logFile = directory.getLogFile();
+      String cause =
+          new StartupSpace(requireNonNull(logFile.getParent()))
+              .findShortage()
+              .map(shortage -> ": " + shortage)
+              .orElseGet(() -> ". Its log ends with:\n" + readLogTail(logFile));
       throw new CommandException(
-          directory.getPath().getFileName()
-              + " exited with status "
-              + process.exitValue()
-              + ". Its log ends with:\n"
-              + readLogTail(directory.getLogFile()));
+          directory.getPath().getFileName() + " exited with status " + process.exitValue() + cause);
     }
     return false;
   }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.cellgate.cli.CommandException;
 import io.cellgate.cli.config.ClusterConfig;
 import io.cellgate.cli.config.DurableFiles;
+import io.cellgate.cli.config.StartupSpace;
 import io.cellgate.core.position.PositionClock;
 import io.cellgate.core.topology.NodeSpec;
 import io.cellgate.core.topology.Topology;
@@ -43,12 +44,14 @@ public final class NodeProcess {
 
   private final ProcessContext context;
   private final Path stateDirectory;
+  private final Path engineDirectory;
   private final Path creationMarker;
   private final PositionClock clock;
 
   private NodeProcess(ProcessContext context) {
     this.context = context;
     this.stateDirectory = context.directory().getPath().resolve("state");
+    this.engineDirectory = stateDirectory.resolve("engine");
     this.creationMarker = context.directory().getCreationMarker();
     this.clock = context.createClock();
   }
@@ -56,6 +59,7 @@ public final class NodeProcess {
   /** Runs the node {@code id} until the process is stopped. */
   public static void run(ClusterConfig config, String id) throws IOException, InterruptedException {
     NodeProcess process = new NodeProcess(ProcessContext.open(config, id, "node"));
+    new StartupSpace(process.context.directory().getPath()).reclaimOrFail(process.engineDirectory);
     for (int rebuildCount = 0; rebuildCount <= MAX_REBUILD_COUNT; rebuildCount++) {
       process.runUntilDamaged();
     }
@@ -88,8 +92,7 @@ public final class NodeProcess {
       DelayedDisk logDisk = new DelayedDisk(new FileSystemDisk(stateDirectory.resolve("log")));
       engine =
           RocksEngine.open(
-              stateDirectory.resolve("engine"),
-              (long) context.config().getSettings().nodeCacheMebibytes() << 20);
+              engineDirectory, (long) context.config().getSettings().nodeCacheMebibytes() << 20);
       cause = serveUntilDamaged(loops.getLoops().getFirst(), logDisk, engine, damage);
     } catch (LogCorruptedException | EngineCorruptedException e) {
       cause = e;
