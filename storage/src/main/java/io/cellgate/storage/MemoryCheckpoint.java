@@ -1,43 +1,18 @@
 package io.cellgate.storage;
 
-import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.KeyRange;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** A {@link Checkpoint} that holds its own copy of the state, for tests and simulation. */
-public class MemoryCheckpoint implements Checkpoint {
-  private final MemoryEngine state;
-  private byte[] description = {};
-
+public class MemoryCheckpoint extends AbstractCheckpoint<MemoryEngine> {
   /** Takes ownership of {@code state}. */
   public MemoryCheckpoint(MemoryEngine state) {
-    this.state = state;
+    super(state, new byte[0]);
   }
 
   @Override
   public void addWrites(List<Write> writes) {
     state.tryWrite(writes, List.of());
-  }
-
-  @Override
-  public void complete(byte[] newDescription) {
-    description = newDescription;
-  }
-
-  @Override
-  public byte[] getDescription() {
-    return description;
-  }
-
-  @Override
-  public byte @Nullable [] get(byte[] key) {
-    return state.get(key);
-  }
-
-  @Override
-  public Cursor scan(KeyRange range, boolean descending) {
-    return state.scan(range, descending);
   }
 
   @Override

@@ -2,7 +2,6 @@ package io.cellgate.storage;
 
 import static java.util.Objects.requireNonNull;
 
-import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.KeyRange;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -17,7 +16,6 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.rocksdb.Cache;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
@@ -123,7 +121,7 @@ final class RocksCheckpoints implements AutoCloseable {
   public void close() {
     for (RocksCheckpoint checkpoint : List.copyOf(openCheckpoints)) {
       if (openCheckpoints.remove(checkpoint)) {
-        checkpoint.database.release();
+        checkpoint.state.release();
       }
     }
     cache.close();
@@ -135,26 +133,23 @@ final class RocksCheckpoints implements AutoCloseable {
     }
   }
 
-  private final class RocksCheckpoint implements Checkpoint {
+  private final class RocksCheckpoint extends AbstractCheckpoint<RocksDatabase> {
     private final Path path;
-    private final RocksDatabase database;
-    private volatile byte[] description;
 
     RocksCheckpoint(Path path, byte[] description, Options options) {
+      super(new RocksDatabase(path, options, disposalExecutor, handles), description);
       this.path = path;
-      this.description = description;
-      this.database = new RocksDatabase(path, options, disposalExecutor, handles);
       openCheckpoints.add(this);
     }
 
     @Override
     public void addWrites(List<Write> writes) {
-      database.writeBlocking(writes);
+      state.writeBlocking(writes);
     }
 
     @Override
     public void complete(byte[] newDescription) {
-      database.flush();
+      state.flush();
       try {
         EngineDirectory.writeAtomically(path.resolve(DESCRIPTION_FILE), newDescription);
         EngineDirectory.sync(root);
@@ -162,27 +157,12 @@ final class RocksCheckpoints implements AutoCloseable {
       } catch (IOException e) {
         throw new UncheckedIOException("Cannot complete the checkpoint " + path, e);
       }
-      description = newDescription;
-    }
-
-    @Override
-    public byte[] getDescription() {
-      return description;
-    }
-
-    @Override
-    public byte @Nullable [] get(byte[] key) {
-      return database.get(key);
-    }
-
-    @Override
-    public Cursor scan(KeyRange range, boolean descending) {
-      return database.scanWithoutCaching(range, descending);
+      super.complete(newDescription);
     }
 
     @Override
     public long estimateBytes(KeyRange range) {
-      return database.estimateBytes(range);
+      return state.estimateBytes(range);
     }
 
     @Override
@@ -205,7 +185,7 @@ final class RocksCheckpoints implements AutoCloseable {
     @Override
     public void close() {
       if (openCheckpoints.remove(this)) {
-        database.releaseAndDelete();
+        state.releaseAndDelete();
       }
     }
 

@@ -2,6 +2,7 @@ package io.cellgate.storage;
 
 import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.KeyRange;
+import io.cellgate.core.shard.KeyValueReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -26,7 +27,7 @@ import org.rocksdb.WriteOptions;
  * One generation of a {@link RocksEngine}. It is reference-counted, because snapshots, cursors and
  * a flush can outlive its replacement, and a call on a closed handle would crash the JVM.
  */
-final class RocksDatabase {
+final class RocksDatabase implements KeyValueReader {
   private final Path path;
   private final Options options;
   private final RocksDB database;
@@ -54,7 +55,8 @@ final class RocksDatabase {
     }
   }
 
-  byte @Nullable [] get(byte[] key) {
+  @Override
+  public byte @Nullable [] get(byte[] key) {
     try {
       return database.get(key);
     } catch (RocksDBException e) {
@@ -70,7 +72,9 @@ final class RocksDatabase {
     return cursor;
   }
 
-  Cursor scanWithoutCaching(KeyRange range, boolean descending) {
+  /** Adds no block to the cache. */
+  @Override
+  public Cursor scan(KeyRange range, boolean descending) {
     return scan(new ReadOptions().setFillCache(false), range, descending);
   }
 
