@@ -1,6 +1,6 @@
 # What is promised, and how `verify` checks it
 
-This list was made from the requirements and the pages under docs/, before reading the system's code. The last column is
+Rows 1 to 25 were made from the requirements and the pages under docs/, before reading the system's code; the rest follow later fast paths. The last column is
 the `Anomaly` that reports a breach. "Not checked" means not by `verify`.
 
 | # | Promise | Stated in | Observable form | Check |
@@ -30,6 +30,11 @@ the `Anomaly` that reports a breach. "Not checked" means not by `verify`.
 | 23 | In-doubt transactions resolve without their router | consistency.md | The final reads of every list succeed, through every router | `CLUSTER_FAILURE` |
 | 24 | Reads continue through a site loss and past a lagging replica | architecture.md | The served share of each kind of operation | `LOW_AVAILABILITY` |
 | 25 | No promise depends on wall clocks; a full or slow disk costs only time | consistency.md, replication.md | All of the above, on separate machines | All |
+| 26 | A transaction that is logged as several entries is atomic, also across a failover | architecture.md | One append in 400 has rows of 0.2 to 1.3 MB. These also cause evictions off the event loop | `PARTIAL_COMMIT`, `FRACTURED_READ`, `LOST_WRITE` |
+| 27 | A plain `INSERT` over several shards that fails with 1062 has no effect, and one that succeeds replaces nothing | sql.md | Most first writes to a group are such inserts, and race for its lists | `ABORTED_WRITE`, `LOST_WRITE` |
+| 28 | A commit that is read before its RESOLVE is whole, and at its commit position | consistency.md | Token reads follow a quarter of the writes at once, and `lag-router` delays RESOLVE | `FRACTURED_READ`, `OLDER_THAN_TOKEN` |
+| 29 | A cached result passes a replica's checks, whichever event loop fetched the changes | architecture.md | Prepared point reads of busy lists, on many connections | `STALE_REPLICA_READ`, `NON_REPEATABLE_READ` |
+| 30 | An export is one fresh cut, and outlives every original holder of it if the losses come one at a time | export.md | Exports run through all faults, and are checked as one read of every list | `CLUSTER_FAILURE`, `FRACTURED_READ` |
 
 Not checked by `verify`: that a write is on disk in a second site at the instant of its acknowledgement (clients cannot
 see this; the simulator can), one-way partitions and clock drift (the simulator), SQL semantics, DDL other than index builds,

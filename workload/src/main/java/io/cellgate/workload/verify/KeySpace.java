@@ -34,6 +34,11 @@ final class KeySpace {
       return id;
     }
 
+    /** Returns whether most of the lists probably do not exist yet. */
+    boolean isNew() {
+      return appendCount.get() < GROUP_SIZE / 2;
+    }
+
     /** Returns appends of new elements to {@code keyCount} different lists. */
     List<Step.Row> createAppends(int keyCount, RandomGenerator random) {
       List<Step.Row> appends = new ArrayList<>();

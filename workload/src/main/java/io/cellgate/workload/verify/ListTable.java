@@ -32,7 +32,7 @@ public record ListTable(String database, int slotCount) {
         """
         CREATE TABLE IF NOT EXISTS %s (
           slot INT NOT NULL, id BIGINT NOT NULL, group_id BIGINT NOT NULL, version INT NOT NULL,
-          elements TEXT NOT NULL, padding TEXT NOT NULL,
+          elements TEXT NOT NULL, padding MEDIUMTEXT NOT NULL,
           PRIMARY KEY (slot, id), KEY by_group_0 (group_id, version)
         ) PARTITION BY KEY (slot)\
         """
@@ -79,7 +79,17 @@ public record ListTable(String database, int slotCount) {
 
   /** Appends in the database, and creates the lists that are absent. */
   String formatAppend(List<Step.Row> appends) {
-    return formatUpsert(appends, "CONCAT(elements, VALUES(elements))");
+    return formatAppend(appends, PADDING_BYTES);
+  }
+
+  /** Like the other overload. Each row keeps {@code paddingBytes} until its next such write. */
+  String formatAppend(List<Step.Row> appends, int paddingBytes) {
+    return formatUpsert(appends, paddingBytes, "CONCAT(elements, VALUES(elements))");
+  }
+
+  /** Creates the lists, and fails if any of them exists. */
+  String formatInsert(List<Step.Row> appends) {
+    return formatInsert(appends, PADDING_BYTES);
   }
 
   /** Appends only if the list exists. */
@@ -93,19 +103,23 @@ public record ListTable(String database, int slotCount) {
 
   /** Overwrites a list with a value that the client computed, which could lose an update. */
   String formatOverwrite(Step.Row list) {
-    return formatUpsert(List.of(list), "VALUES(elements)");
+    return formatUpsert(List.of(list), PADDING_BYTES, "VALUES(elements)");
   }
 
-  private String formatUpsert(List<Step.Row> rows, String newElements) {
-    return "INSERT INTO %s VALUES %s ON DUPLICATE KEY UPDATE version = version + 1, elements = %s"
-        .formatted(
-            getName(),
-            rows.stream().map(this::formatValues).collect(Collectors.joining(", ")),
-            newElements);
+  private String formatUpsert(List<Step.Row> rows, int paddingBytes, String newElements) {
+    return formatInsert(rows, paddingBytes)
+        + " ON DUPLICATE KEY UPDATE version = version + 1, padding = VALUES(padding), elements = "
+        + newElements;
   }
 
-  private String formatValues(Step.Row row) {
-    byte[] padding = new byte[PADDING_BYTES];
+  private String formatInsert(List<Step.Row> rows, int paddingBytes) {
+    return rows.stream()
+        .map(row -> formatValues(row, paddingBytes))
+        .collect(Collectors.joining(", ", "INSERT INTO " + getName() + " VALUES ", ""));
+  }
+
+  private String formatValues(Step.Row row, int paddingBytes) {
+    byte[] padding = new byte[paddingBytes];
     new SplittableRandom(row.key()).nextBytes(padding);
     return "(%s, %s, %s, 1, %s, '%s')"
         .formatted(

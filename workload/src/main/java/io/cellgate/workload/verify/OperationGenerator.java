@@ -13,6 +13,14 @@ final class OperationGenerator {
   /** Beyond the staleness bound and the retained history, so that both limits are reached. */
   private static final int MAX_THINK_MILLIS = 9000;
 
+  /**
+   * The padding of a large row: from one log entry to more than a node evicts on its event loop.
+   */
+  private static final int MIN_LARGE_BYTES = 150_000;
+
+  private static final int MAX_LARGE_BYTES = 1_000_000;
+  private static final int APPENDS_PER_LARGE_APPEND = 400;
+
   /** The newest operation of any client that passed its token on, and the group that it used. */
   record Handoff(RecordingSession.Token token, long groupId) {}
 
@@ -113,11 +121,15 @@ final class OperationGenerator {
   }
 
   private boolean runAutocommitWrite(KeySpace.Group group) throws SQLException {
+    if (drawChance(group.isNew() ? 70 : 1)) {
+      List<Step.Row> appends = group.createAppends(random.nextInt(1, 4), random);
+      return session.insertAndCommit(table.formatInsert(appends), appends);
+    }
     List<Step.Row> appends = group.createAppends(drawChance(60) ? 1 : random.nextInt(2, 4), random);
     session.appendAndCommit(
         appends.size() == 1 && drawChance(30)
             ? table.formatUpdate(appends.getFirst())
-            : table.formatAppend(appends),
+            : drawAppendStatement(appends),
         appends);
     return true;
   }
@@ -159,9 +171,15 @@ final class OperationGenerator {
       }
       default -> {
         List<Step.Row> appends = group.createAppends(random.nextInt(1, 3), random);
-        session.appendOrContinue(table.formatAppend(appends), appends);
+        session.appendOrContinue(drawAppendStatement(appends), appends);
       }
     }
+  }
+
+  private String drawAppendStatement(List<Step.Row> appends) {
+    return random.nextInt(APPENDS_PER_LARGE_APPEND) == 0
+        ? table.formatAppend(appends, random.nextInt(MIN_LARGE_BYTES, MAX_LARGE_BYTES))
+        : table.formatAppend(appends);
   }
 
   private boolean publishToken(long groupId) {

@@ -147,6 +147,20 @@ final class RecordingSession implements AutoCloseable {
     append(sql, appends);
   }
 
+  /** Returns false after a duplicate key error, which promises that no list was created. */
+  boolean insertAndCommit(String sql, List<Step.Row> appends) throws SQLException {
+    try {
+      appendAndCommit(sql, appends);
+      return true;
+    } catch (SQLException e) {
+      if (!SqlErrors.isDuplicateKey(e)) {
+        throw e;
+      }
+      markLastAppendUndone();
+      return false;
+    }
+  }
+
   /** Returns normally after an error that promises to undo only this statement. */
   void appendOrContinue(String sql, List<Step.Row> appends) throws SQLException {
     try {

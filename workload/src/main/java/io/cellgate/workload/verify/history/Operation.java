@@ -52,7 +52,7 @@ public record Operation(
 
   public enum Outcome {
     SUCCEEDED,
-    /** The client chose to roll back. */
+    /** The client chose to roll back, or its INSERT met an existing list. */
     ROLLED_BACK,
     /** It got an error that promises no effect, or it never sent its commit. */
     FAILED,
