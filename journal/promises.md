@@ -35,6 +35,7 @@ the `Anomaly` that reports a breach. "Not checked" means not by `verify`.
 | 28 | A commit that is read before its RESOLVE is whole, and at its commit position | consistency.md | Token reads follow a quarter of the writes at once, and `lag-router` delays RESOLVE | `FRACTURED_READ`, `OLDER_THAN_TOKEN` |
 | 29 | A cached result passes a replica's checks, whichever event loop fetched the changes | architecture.md | Prepared point reads of busy lists, on many connections | `STALE_REPLICA_READ`, `NON_REPEATABLE_READ` |
 | 30 | An export is one fresh cut, and outlives every original holder of it if the losses come one at a time | export.md | Exports run through all faults, and are checked as one read of every list | `CLUSTER_FAILURE`, `FRACTURED_READ` |
+| 31 | A long snapshot keeps the schema of its cut | sql-schema.md | It never gets 1412, though its index is replaced every 30 s | `UNDOCUMENTED_ERROR` |
 
 Not checked by `verify`: that a write is on disk in a second site at the instant of its acknowledgement (clients cannot
 see this; the simulator can), one-way partitions and clock drift (the simulator), SQL semantics, DDL other than index builds,

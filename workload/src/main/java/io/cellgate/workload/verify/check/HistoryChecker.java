@@ -61,8 +61,11 @@ public final class HistoryChecker {
   }
 
   private void checkErrors(int index) {
-    for (Operation.Failure error : operations.get(index).errors()) {
-      if (!DOCUMENTED_ERROR_CODES.contains(error.code())) {
+    Operation operation = operations.get(index);
+    for (Operation.Failure error : operation.errors()) {
+      // A long snapshot holds its cut and that cut's schema, so no other client can fail it.
+      if (!DOCUMENTED_ERROR_CODES.contains(error.code())
+          || (operation.kind() == Operation.Kind.LONG_SNAPSHOT && error.isConflict())) {
         violations.addViolation(Anomaly.UNDOCUMENTED_ERROR, "error " + error.code(), index);
       }
     }

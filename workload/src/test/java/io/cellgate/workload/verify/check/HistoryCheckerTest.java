@@ -279,6 +279,14 @@ class HistoryCheckerTest {
     assertAnomalies(UNDOCUMENTED_ERROR, CLUSTER_FAILURE);
   }
 
+  @Test
+  void permitsASchemaConflictExceptInALongSnapshot() {
+    history.beginRead().finish(Outcome.FAILED, 1412);
+    assertAnomalies();
+    history.begin(Kind.LONG_SNAPSHOT).finish(Outcome.FAILED, 1412);
+    assertAnomalies(UNDOCUMENTED_ERROR);
+  }
+
   /** These histories lack some kinds of operation, so all have a low availability. */
   private void assertAnomalies(Anomaly... expected) {
     assertThat(history.check().violations().getCounts().keySet())
