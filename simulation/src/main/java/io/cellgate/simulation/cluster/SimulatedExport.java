@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  * it returns the same rows.
  */
 public final class SimulatedExport {
-  private static final long FROZEN_ID = 7;
+  public static final long FROZEN_ID = 7;
+
   private static final long LEASE_NANOS = MINUTES.toNanos(10);
   private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(700);
 

@@ -5,13 +5,16 @@ import io.cellgate.core.shard.KeyRange;
 import io.cellgate.node.state.ForwardingCursor;
 import io.cellgate.storage.Checkpoint;
 import io.cellgate.storage.Engine;
+import io.cellgate.storage.EngineCorruptedException;
 import io.cellgate.storage.MemoryCheckpoint;
 import io.cellgate.storage.MemoryEngine;
 import io.cellgate.storage.Write;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What an {@link Engine} has on disk. A restart keeps a random prefix of the unflushed batches. */
@@ -20,6 +23,7 @@ public final class SimulatedEngineFiles {
 
   private final List<Batch> unflushedBatches = new ArrayList<>();
   private final List<Checkpoint> storedCheckpoints = new ArrayList<>();
+  private final Set<Checkpoint> damagedCheckpoints = new HashSet<>();
   private MemoryEngine durable = new MemoryEngine();
   private int openReaderCount;
   private boolean full;
@@ -39,6 +43,11 @@ public final class SimulatedEngineFiles {
 
   public void setFull(boolean full) {
     this.full = full;
+  }
+
+  /** Makes every scan of the checkpoints that exist now find a bad checksum. */
+  public void damageCheckpoints() {
+    damagedCheckpoints.addAll(storedCheckpoints);
   }
 
   /** Makes writes fail as they do while compaction is behind. */
@@ -136,6 +145,14 @@ public final class SimulatedEngineFiles {
     private Checkpoint openCheckpoint(MemoryEngine state) {
       openReaderCount++;
       return new MemoryCheckpoint(state) {
+        @Override
+        public Cursor scan(KeyRange range, boolean descending) {
+          if (damagedCheckpoints.contains(this)) {
+            throw new EngineCorruptedException("block checksum mismatch", null);
+          }
+          return super.scan(range, descending);
+        }
+
         @Override
         public void addWrites(List<Write> writes) {
           beginFileWrite();

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.simulation.cluster.SimulatedExport;
 import io.cellgate.simulation.cluster.SimulatedNode;
+import io.cellgate.transport.protocol.Reply;
+import io.cellgate.transport.protocol.Request;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.AfterEach;
@@ -75,6 +77,20 @@ class LostHolderScenarioTest extends Scenario {
     startExport(replicaInA, replicaInC);
     waitForHolders();
     assertThat(export.getHolders()).containsExactly(firstInB, replicaInA, replicaInC);
+  }
+
+  @Test
+  void damagedHolderSendsNoChunkAndReceivesTheCutAgain() {
+    startExport(replicaInA, secondInB, replicaInC);
+    replicaInC.getData().engine().damageCheckpoints();
+    Reply reply =
+        callDirectly(
+            replicaInC, new Request.ReadFrozenChunk(SimulatedExport.FROZEN_ID, false, new byte[0]));
+    assertThat(((Reply.Failed) reply).error()).hasMessageContaining("its files are damaged");
+
+    runForMillis(3000);
+    waitForHolders();
+    assertThat(countReceivedCuts()).isEqualTo(1);
   }
 
   @Test
