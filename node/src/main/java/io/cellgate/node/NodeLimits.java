@@ -15,6 +15,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * @param outcomeRetentionNanos the least time for which a commit's outcome can be asked for
  * @param inDoubtTimeoutNanos how long a participant waits for RESOLVE before it asks the others
  * @param flushIntervalNanos how often the engine is flushed, which lets the log be truncated
+ * @param cutChunkBytes the unit in which a frozen cut is copied. One is in flight, so 1 MiB allows
+ *     13 MB/s across an 80 ms round trip
  */
 public record NodeLimits(
     long historyNanos,
@@ -26,7 +28,8 @@ public record NodeLimits(
     int maxFrozenCuts,
     long outcomeRetentionNanos,
     long inDoubtTimeoutNanos,
-    long flushIntervalNanos) {
+    long flushIntervalNanos,
+    int cutChunkBytes) {
 
   /** Returns the defaults for a process whose heap can grow to {@code maxHeapBytes}. */
   public static NodeLimits createDefault(long maxHeapBytes) {
@@ -40,6 +43,7 @@ public record NodeLimits(
         64,
         SECONDS.toNanos(20),
         MILLISECONDS.toNanos(700),
-        SECONDS.toNanos(60));
+        SECONDS.toNanos(60),
+        1 << 20);
   }
 }

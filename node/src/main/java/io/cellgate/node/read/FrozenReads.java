@@ -30,12 +30,6 @@ public final class FrozenReads {
   /** A copy whose applied position trails its committed one by this much has no time to spare. */
   private static final long MAX_APPLY_LAG_NANOS = MILLISECONDS.toNanos(250);
 
-  /** With one chunk in flight, this allows 13 MB/s across an 80 ms round trip. */
-  private static final int MAX_CHUNK_BYTES = 1 << 20;
-
-  /** A chunk may use this fraction of the memory for requests. */
-  private static final int CHUNK_MEMORY_DIVISOR = 32;
-
   private final NodeContext context;
   private final FrozenCuts cuts;
   private final ReadService reads;
@@ -107,8 +101,7 @@ public final class FrozenReads {
       return;
     }
     KeyRange range = new KeyRange(request.startKey(), HeldCut.DATA_KEYS.end());
-    int chunkBytes =
-        Math.clamp(context.limits().historyBytes() / CHUNK_MEMORY_DIVISOR, 1, MAX_CHUNK_BYTES);
+    int chunkBytes = context.limits().cutChunkBytes();
     readCheckpoint(
         call,
         request.frozenId(),

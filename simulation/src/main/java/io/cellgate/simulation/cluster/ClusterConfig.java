@@ -73,7 +73,8 @@ public record ClusterConfig(
             chooseValue(random, 4, 64),
             chooseMillis(random, 300, 2000, 20_000),
             chooseMillis(random, 30, 700, 700),
-            shortLog ? MILLISECONDS.toNanos(300) : chooseMillis(random, 2000, 60_000)),
+            shortLog ? MILLISECONDS.toNanos(300) : chooseMillis(random, 2000, 60_000),
+            shortLog ? 1 << 20 : 16),
         new ReadCacheOptions(
             chooseValue(random, 0, 4 << 10, 1 << 20, 1 << 20), chooseValue(random, 1, 1, 16)));
   }

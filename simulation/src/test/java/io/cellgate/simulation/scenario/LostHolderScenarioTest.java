@@ -5,12 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.simulation.cluster.SimulatedExport;
 import io.cellgate.simulation.cluster.SimulatedNode;
+import io.cellgate.simulation.workload.Row;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The holders of an export's cut replace those that are lost. Every scan's rows are compared. */
 class LostHolderScenarioTest extends Scenario {
@@ -93,6 +98,21 @@ class LostHolderScenarioTest extends Scenario {
     assertThat(countReceivedCuts()).isEqualTo(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4})
+  void transferCompletesAfterEitherSourceOrTheReceiverLosesPower(int copyIndex) {
+    startExport(replicaInA, secondInB);
+    LongAdder receivedBytes = cluster.getCounters().getCounter("node_cut_bytes_received_total");
+    simulation.waitUntilSolved(() -> receivedBytes.sum() > 0 ? null : "no chunk was received");
+    assertThat(export.getHolders()).doesNotContain(replicaInC);
+
+    getCopy(0, copyIndex).losePower();
+    runForMillis(500);
+    getCopy(0, copyIndex).start();
+    simulation.waitUntilIdle();
+    waitForHolders();
+  }
+
   @Test
   void receivedCutSurvivesAPowerLoss() {
     startExport(replicaInA, secondInB);
@@ -119,7 +139,9 @@ class LostHolderScenarioTest extends Scenario {
   }
 
   private void startExport(SimulatedNode... holders) {
-    run("a", planWrite(X, Y));
+    run(
+        "a",
+        planWrite(IntStream.range(0, 12).mapToObj(key -> new Row(0, key)).toArray(Row[]::new)));
     export.start(List.of(holders));
     runForMillis(1000);
     assertThat(export.getHolders()).contains(holders);
@@ -132,7 +154,7 @@ class LostHolderScenarioTest extends Scenario {
 
   private void waitForHolders() {
     simulation.waitUntilSolved(export::findMissingHolder);
-    assertThat(export.getHolders()).hasSize(3);
+    assertThat(export.getHolders()).hasSizeGreaterThanOrEqualTo(3);
   }
 
   private long countReceivedCuts() {

@@ -60,7 +60,10 @@ abstract class Scenario {
     cluster = simulation.getCluster();
   }
 
-  /** Keeps no old log and forgets outcomes early, so that seconds of outage cross both limits. */
+  /**
+   * Keeps no old log and forgets outcomes early, so that seconds of outage cross both limits. A
+   * frozen cut is copied one key at a time.
+   */
   private static ClusterConfig createConfig() {
     ClusterConfig config = ClusterConfig.createDefault(2);
     ReplicationOptions log = config.replication();
@@ -83,7 +86,8 @@ abstract class Scenario {
             limits.maxFrozenCuts(),
             SECONDS.toNanos(2),
             limits.inDoubtTimeoutNanos(),
-            SECONDS.toNanos(1)));
+            SECONDS.toNanos(1),
+            1));
   }
 
   @BeforeEach
