@@ -20,6 +20,13 @@ all follow from the difference. That costs time linear in the catalog, hence the
 A cut is raised to the catalog's position only after a guard fails. Raising every read to it would make all reads on a
 router wait after any DDL.
 
+## Long snapshots
+
+A long snapshot was planned with the router's newest catalog, so any later DDL on a table, even an online index change, failed it with 1412.
+Its cut still has the old definition and the old index entries, since dropped ranges are deleted only below the history. It now reads the
+catalog at its cut when it starts, which is one point read if the router's is current. Reading it only after a failed guard was rejected: a dump
+would then pair a new `SHOW CREATE TABLE` with old rows. Exports always had their cut's catalog.
+
 ## Index backfill
 
 - Scanning and locking in one transaction was rejected. The scan joins the read set, so a write to any scanned row is a

@@ -62,6 +62,7 @@ At commit 66b725a. Twelve threads run about 150 seeds a second once warm, so eac
 | `cache-ignores-window-end` | 2 | `AtomicVisibility` |
 | `cache-ignores-window-start` | 16 | `AtomicVisibility` |
 | `cache-never-expires` | 107 | `BoundedStaleness` |
+| `copy-skips-key` | 23 | `ExportCut` |
 | `forget-unresolved-outcome` | 22 | `AcknowledgedWritesSurvive` |
 | `mirror-verifies-old-disk` | 468 | `SinglePrimary` |
 | `no-lease-check` | 2,153 | `PrimaryReadRecency` |

@@ -54,12 +54,13 @@ holds a long snapshot.
 
 ## Smaller findings
 
-- A node cannot start on a full disk, because RocksDB writes a file when it opens. It printed a stack trace, and now prints the
-  cause alone. Nodes that were running survived 70 s with no free byte.
+- A node cannot start on a full disk, because RocksDB writes a file when it opens. Nodes that were running survived 70 s
+  with no free byte. Below 4 MiB a starting node now deletes its frozen cuts, and otherwise names the full disk; so does the launcher, since
+  the node cannot write its log. Both cases were tried on a full tmpfs. A ballast file was rejected: a node that starts with a few
+  megabytes cannot append for long, and whatever filled the disk takes the space first.
 - `bench` and `verify` could not connect to a TLS cluster without two driver properties. They now use the cluster's `ca.crt`.
-- Building or dropping an index fails every open transaction that goes on to read that table with error 1412, long snapshots
-  included. That is documented and gives no wrong answer, and it is not fixed. When index rebuilds were added to the traffic they
-  failed an eighth of the long snapshots, so 1412 counts as a conflict, like 1213.
+- Building or dropping an index fails every open transaction that goes on to read that table with error 1412, so 1412 counts as a
+  conflict, like 1213. It also failed an eighth of the long snapshots, which are now exempt; see [catalog.md](catalog.md).
 - The first power-loss run failed on availability: see [power-loss.md](power-loss.md).
 
 ## Does `verify` find planted bugs?
@@ -81,10 +82,13 @@ Nine of the simulator's patches were applied to real processes: 2 shards, 300 op
 The last three probably need a fault within a very short window, which a few faults a minute do not hit. For such bugs the evidence
 is the simulator's, not `verify`'s.
 
-## An export lost both holders of its cut (not fixed)
+## An export lost both holders of its cut
 
 Seed 180 at an 80 ms round trip, 1,777 s into the run. The export began while site c was killed, so shard 3 was frozen in sites
 a and b only. Site b was wiped 20 s later, and 12 s after that the holder in a had a file damaged and rebuilt itself, which
 discards its checkpoints. The export failed with a clear error, and no answer was wrong. The cluster had healed between these
-faults, but the cut had not: nothing restores a lost holder, and after 7 s no other copy can freeze that position. The fix is to
-copy a surviving holder's checkpoint to another replica. The check stays as it is, and fails until then.
+faults, but the cut had not: nothing restored a lost holder, and after 7 s no other copy can freeze that position.
+
+**Fix.** Holders copy the cut to each site that has none; see [lost-holders.md](lost-holders.md). The check, its timing and its seed are unchanged.
+
+**Tests.** `LostHolderScenarioTest`, and `ExportFaultIT.resumesAfterEveryOriginalHolderWasWiped` on real processes.

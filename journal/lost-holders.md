@@ -1,0 +1,52 @@
+# Replacing the lost holders of an export's cut
+
+## Problem
+
+An export's cut was frozen once, on one replica per site. A 30-minute `verify` run (seed 180) then lost both holders of a cut that had
+been frozen with a site down, one at a time and with the cluster healed in between ([verify-bugs.md](verify-bugs.md)). A copy keeps 7 s of
+history, so no other copy can freeze that position later. The cut has to be copied.
+
+## Options
+
+Only the chosen one was built. The others were rejected by reasoning, without measurements.
+
+| Option | Verdict |
+|---|---|
+| Freeze on all five copies | Two more copies retain files, and the losses still only accumulate |
+| Keep the checkpoints of a node that rebuilds itself | They share files with the damaged engine, and a wiped disk has none |
+| Start again at a new cut | Repeats up to two hours on every shard, and breaks `--resume` at the same cut |
+| The export process relays pages, or directs the copy | Nothing is repaired while it waits for `--resume`, and the simulator would not run the logic |
+| Send the checkpoint's table files | Less CPU. But a transfer is tied to one source, needs a file protocol, and copies damage without noticing it unless every block is checked separately |
+| Holders offer the cut, and the receiver pulls keys, in the chunks of a replication snapshot | Chosen |
+
+All holders have the same keys, so a transfer continues from any of them with no state but the next key. Reading by key makes RocksDB check
+each block, so a damaged holder releases its cut and sends nothing. The node's own metadata differs between holders and is not copied.
+The whole shard is copied, not only the tables still to be exported: a holder then needs no notion of a partial cut.
+
+The receiver lets RocksDB compact its new checkpoint. With a checkpoint's usual settings, 11.7 GB would be thousands of files in level 0,
+all of which a scan opens. The keys arrive in order, so compaction only moves files: a 258 MB copy ended as 17 files, none rewritten.
+
+## Keeping an abandoned cut from spreading
+
+A restart renews a holder's lease. If every holder offered every cut, frequent restarts could keep a dead export's cut alive for ever, and
+a site that was down at the release would copy it back to the other two. Three rules prevent that:
+
+- A holder offers a cut only after a renewal since its own start. The export therefore renews every second, no longer every 10 s.
+- A copy inherits what is left of its source's lease.
+- The release goes to all copies, which remember it. A holder whose offer meets such a copy releases its own cut.
+
+The price: while the export is stopped, a holder that restarts stays passive until `--resume`.
+
+A primary that is alone in its site is now a holder too. Otherwise a shard whose primary is in the one-copy site would have two holders, or
+would need a full copy at the start of each export. It still serves no export, and is a source only if no replica is.
+
+## Results
+
+| Check | Result |
+|---|---|
+| Simulator with offers disabled | Seed 3 fails (`Liveness`) |
+| Planted fault `copy-skips-key` | Seed 23 fails (`ExportCut`) |
+| Two holders of a 258 MB cut killed, 80 ms round trip | Both replacements complete after 32 s, which is the rate limit. An export from the received copy alone had the SHA-256 of one taken before |
+
+`copy-skips-key` first survived 300 seeds. The chunk size was derived from the memory limit, and a simulated shard fitted into one chunk.
+It is now a limit of its own, which most seeds set to 16 bytes.
