@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.cellgate.replication.Closure;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.replication.ReplicationOptions;
+import io.cellgate.replication.consensus.BatchSchedule.Timing;
 import io.cellgate.replication.consensus.ConsensusHost.SnapshotTransfer;
 import io.cellgate.replication.consensus.RaftMessage.Acknowledgement;
 import io.cellgate.replication.consensus.RaftMessage.Append;
@@ -40,7 +41,10 @@ final class FollowerProgress {
   private long nextIndex;
   private int epoch;
   private long nextHeartbeatTime = Long.MIN_VALUE;
-  private long batchIntervalNanos;
+  private Timing timing = Timing.PROMPT;
+  private long dueIndex;
+  private long notificationIntervalNanos;
+  private long lastSendTime = Long.MIN_VALUE;
   private long nextBatchTime = Long.MIN_VALUE;
 
   /** Whether the last two batches were close, so that another is likely to carry a commit index. */
@@ -134,7 +138,7 @@ final class FollowerProgress {
       nextSnapshotTime = now + SNAPSHOT_RETRY_DELAY_NANOS;
     }
     boolean batchDue = now >= nextBatchTime;
-    while (batchDue && canSendEntries()) {
+    while (batchDue && nextIndex <= dueIndex && canSendEntries()) {
       boolean limited =
           throttled && !log.isInMemory(nextIndex) && nextIndex <= copy.getCommitted().index();
       if (limited && !catchUpLimiter.hasCapacity(now)) {
@@ -148,11 +152,19 @@ final class FollowerProgress {
     }
     if (getCommitToNotify(conditionalCommitIndex) > notifiedCommitIndex
         && copy.host.isWritable(index)) {
-      nextHeartbeatTime = Math.min(nextHeartbeatTime, busy ? Math.max(now, nextBatchTime) : now);
+      nextHeartbeatTime = Math.min(nextHeartbeatTime, Math.max(now, getEarliestNotificationTime()));
     }
     if (now >= nextHeartbeatTime) {
       sendAppend(List.of(), conditionalCommitIndex, now);
     }
+  }
+
+  /** A commit index waits briefly for a batch to carry it, since alone it costs a wake-up. */
+  private long getEarliestNotificationTime() {
+    if (timing != Timing.PROMPT) {
+      return lastSendTime + notificationIntervalNanos;
+    }
+    return busy ? nextBatchTime : Long.MIN_VALUE;
   }
 
   private boolean canSendEntries() {
@@ -186,22 +198,27 @@ final class FollowerProgress {
     nextIndex += entries.size();
     notifiedCommitIndex = getCommitToNotify(conditionalCommitIndex);
     if (!entries.isEmpty()) {
-      busy = now - batchIntervalNanos < nextBatchTime;
+      busy = now - BatchSchedule.MIN_INTERVAL_NANOS < nextBatchTime;
       nextBatchTime =
           now
               + (hasSentAllEntries()
-                  ? batchIntervalNanos
-                  : Math.min(batchIntervalNanos, FULL_BATCH_INTERVAL_NANOS));
+                  ? BatchSchedule.MIN_INTERVAL_NANOS
+                  : FULL_BATCH_INTERVAL_NANOS);
     }
+    lastSendTime = now;
     nextHeartbeatTime = now + HEARTBEAT_INTERVAL_NANOS;
   }
 
   boolean hasSentAllEntries() {
-    return nextIndex > log.getLast().index();
+    return hasSentThrough(log.getLast().index());
+  }
+
+  boolean hasSentThrough(long entryIndex) {
+    return nextIndex > entryIndex;
   }
 
   long getNextSendTime(long now) {
-    return now < nextBatchTime && !hasSentAllEntries()
+    return now < nextBatchTime && !hasSentThrough(Math.min(dueIndex, log.getLast().index()))
         ? Math.min(nextHeartbeatTime, nextBatchTime)
         : nextHeartbeatTime;
   }
@@ -213,8 +230,18 @@ final class FollowerProgress {
     return now < responsiveUntil ? roundTripNanos : Long.MAX_VALUE;
   }
 
-  void setBatchInterval(long intervalNanos) {
-    batchIntervalNanos = intervalNanos;
+  Timing getTiming() {
+    return timing;
+  }
+
+  void setTiming(Timing newTiming, long newNotificationIntervalNanos) {
+    timing = newTiming;
+    notificationIntervalNanos = newNotificationIntervalNanos;
+  }
+
+  /** Makes a batch due while an entry through {@code entryIndex} is unsent. */
+  void setDueIndex(long entryIndex) {
+    dueIndex = entryIndex;
   }
 
   /**

@@ -40,7 +40,7 @@ final class Primary {
   private final EntryLog log;
   private final long idleIntervalNanos;
   private final List<FollowerProgress> followers;
-  private final BatchIntervals batchIntervals;
+  private final BatchSchedule batchSchedule;
   private final Quorum matchIndexes;
   private final Quorum leaseTimes;
   private long leaseExpiry = Long.MIN_VALUE;
@@ -55,9 +55,6 @@ final class Primary {
   /** When the last entry or closure was made. */
   private long lastProgressTime;
 
-  private long releasedIndex;
-  private long nextDiskBatchTime = Long.MIN_VALUE;
-
   /** Takes the role and appends the term's first entry. */
   Primary(LocalCopy copy, ReplicationOptions options, boolean transferred, long now) {
     this.copy = copy;
@@ -70,7 +67,7 @@ final class Primary {
             .mapToObj(index -> new FollowerProgress(copy, index, options, now))
             .toList();
     this.successorPolicy = new SuccessorPolicy(copy, followers, options, transferred);
-    this.batchIntervals = new BatchIntervals(followers);
+    this.batchSchedule = new BatchSchedule(followers);
     this.matchIndexes = new Quorum(copy.getCopyCount());
     this.leaseTimes = new Quorum(copy.getCopyCount());
     this.quorumDeadline = now + QUORUM_TIMEOUT_NANOS;
@@ -146,22 +143,17 @@ final class Primary {
       closePosition(now);
     }
     copy.offerClosure(closure);
-    batchIntervals.update(now);
-    if (isHoldingBatch() && now >= nextDiskBatchTime) {
-      releasedIndex = log.getLast().index();
-      nextDiskBatchTime = now + batchIntervals.getRelaxedIntervalNanos();
-    }
+    batchSchedule.update(log.getLast().index(), now);
     long deadline = Math.min(getEmptyEntryTime(), getClosureTime());
-    if (isHoldingBatch()) {
-      deadline = Math.min(deadline, nextDiskBatchTime);
-    }
     for (FollowerProgress follower : followers) {
-      long conditionalIndex = matchIndexes.getValueAssuming(follower.index, Long.MAX_VALUE);
+      long conditionalIndex =
+          limitCommit(matchIndexes.getValueAssuming(follower.index, Long.MAX_VALUE));
+      follower.setDueIndex(batchSchedule.getDueIndex(follower.getTiming(), conditionalIndex));
       // When commits wait for a follower to catch up, limiting its rate only prolongs the outage.
-      follower.sendDue(limitCommit(conditionalIndex), !isCommitStalled(now), now);
+      follower.sendDue(conditionalIndex, !isCommitStalled(now), now);
       deadline = Math.min(deadline, follower.getNextSendTime(now));
     }
-    return deadline;
+    return Math.min(deadline, batchSchedule.getDeadline(log.getLast().index()));
   }
 
   /**
@@ -205,7 +197,7 @@ final class Primary {
 
   /** Returns whether the newest entries wait for more to join them before they are written. */
   boolean isHoldingBatch() {
-    return releasedIndex < log.getLast().index();
+    return batchSchedule.isHoldingBatch(log.getLast().index());
   }
 
   boolean hasLease(long now) {

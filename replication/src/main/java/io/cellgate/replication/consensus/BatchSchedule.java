@@ -1,0 +1,112 @@
+package io.cellgate.replication.consensus;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Decides when each copy gets a batch of entries. A batch costs a copy one fsync and several thread
+ * wake-ups, whatever its size. A commit waits for the slowest member of the fastest quorum, so only
+ * that follower needs every entry promptly. See journal/replication-cpu.md.
+ */
+final class BatchSchedule {
+  static final long MIN_INTERVAL_NANOS = MILLISECONDS.toNanos(4);
+  private static final long MAX_DISK_INTERVAL_NANOS = MILLISECONDS.toNanos(32);
+  private static final long RANKING_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
+  /** When a follower's entries are due. */
+  enum Timing {
+    /** At once, because commits wait for this follower. */
+    PROMPT,
+    /** When the primary writes them to its own disk, which is still before a commit needs them. */
+    WITH_DISK,
+    /** When only this follower's fsync is missing, so that the batch also commits itself there. */
+    AFTER_QUORUM
+  }
+
+  private final List<FollowerProgress> followers;
+  private long diskIntervalNanos;
+  private long nextRankingTime = Long.MIN_VALUE;
+  private long nextReleaseTime = Long.MIN_VALUE;
+
+  /** The primary may write entries through this index. */
+  private long releasedIndex;
+
+  /**
+   * Entries through this index no longer wait for a quorum; {@code overdueIndex <= releasedIndex}.
+   */
+  private long overdueIndex;
+
+  private long overdueTime = Long.MAX_VALUE;
+
+  BatchSchedule(List<FollowerProgress> followers) {
+    this.followers = new ArrayList<>(followers);
+  }
+
+  void update(long lastIndex, long now) {
+    if (now >= nextRankingTime) {
+      nextRankingTime = now + RANKING_INTERVAL_NANOS;
+      rankFollowers(now);
+    }
+    if (now >= overdueTime) {
+      overdueIndex = releasedIndex;
+      overdueTime = Long.MAX_VALUE;
+    }
+    if (isHoldingBatch(lastIndex) && now >= nextReleaseTime) {
+      releasedIndex = lastIndex;
+      nextReleaseTime = now + diskIntervalNanos;
+      overdueTime = now + diskIntervalNanos / 2;
+    }
+  }
+
+  boolean isHoldingBatch(long lastIndex) {
+    return releasedIndex < lastIndex;
+  }
+
+  /**
+   * Returns the index through which a follower with {@code timing} should have been sent the log.
+   */
+  long getDueIndex(Timing timing, long conditionalCommitIndex) {
+    return switch (timing) {
+      case PROMPT -> Long.MAX_VALUE;
+      case WITH_DISK -> releasedIndex;
+      case AFTER_QUORUM -> Math.max(conditionalCommitIndex, overdueIndex);
+    };
+  }
+
+  /** Returns when {@link #update} next makes something due. */
+  long getDeadline(long lastIndex) {
+    for (FollowerProgress follower : followers) {
+      if (overdueTime != Long.MAX_VALUE && !follower.hasSentThrough(releasedIndex)) {
+        return overdueTime;
+      }
+    }
+    return isHoldingBatch(lastIndex) ? nextReleaseTime : Long.MAX_VALUE;
+  }
+
+  private void rankFollowers(long now) {
+    followers.sort(Comparator.comparingLong(follower -> follower.getRoundTripNanos(now)));
+    int quorumFollowerCount = Quorum.getMajority(followers.size() + 1) - 1;
+    long commitNanos = followers.get(quorumFollowerCount - 1).getRoundTripNanos(now);
+    // The primary's disk has all of the commit time to spare, and a near follower most of it.
+    long spareNanos = commitNanos;
+    Timing[] timings = new Timing[followers.size()];
+    for (int rank = 0; rank < followers.size(); rank++) {
+      long roundTripNanos = followers.get(rank).getRoundTripNanos(now);
+      if (rank >= quorumFollowerCount) {
+        timings[rank] = roundTripNanos == Long.MAX_VALUE ? Timing.WITH_DISK : Timing.AFTER_QUORUM;
+      } else if (commitNanos - roundTripNanos > Math.max(commitNanos / 3, MIN_INTERVAL_NANOS)) {
+        timings[rank] = Timing.WITH_DISK;
+        spareNanos = Math.min(spareNanos, commitNanos - roundTripNanos);
+      } else {
+        timings[rank] = Timing.PROMPT;
+      }
+    }
+    diskIntervalNanos = Math.clamp(spareNanos / 4 * 3, MIN_INTERVAL_NANOS, MAX_DISK_INTERVAL_NANOS);
+    for (int rank = 0; rank < followers.size(); rank++) {
+      followers.get(rank).setTiming(timings[rank], diskIntervalNanos / 2);
+    }
+  }
+}
