@@ -18,6 +18,11 @@ public final class ArrivalSchedule {
     this.lastArrivalNanos = new AtomicLong(startNanos);
   }
 
+  /** Drops the arrivals before {@code nanos}, for a machine that joins a warmup late. */
+  void skipTo(long nanos) {
+    lastArrivalNanos.accumulateAndGet(nanos, Math::max);
+  }
+
   public long claimArrivalNanos(RandomGenerator random) {
     double meanGapNanos = 1e9 / requestsPerSecond.getAsDouble();
     return lastArrivalNanos.addAndGet(Math.round(random.nextExponential() * meanGapNanos));

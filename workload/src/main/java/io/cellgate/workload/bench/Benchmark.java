@@ -174,10 +174,10 @@ public final class Benchmark {
   private Duration getStartDelay() {
     Instant startTime = options.startTime();
     Duration delay = startTime == null ? Duration.ZERO : Duration.between(Instant.now(), startTime);
-    if (delay.isNegative()) {
+    if (delay.plus(options.warmup()).isNegative()) {
       throw new IllegalArgumentException(
-          "the start time %s passed %s ms before the clients were connected"
-              .formatted(startTime, -delay.toMillis()));
+          "the clients were connected %s ms after the start time %s, when the warmup had ended"
+              .formatted(-delay.toMillis(), startTime));
     }
     return delay;
   }

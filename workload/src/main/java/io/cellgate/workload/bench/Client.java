@@ -52,6 +52,7 @@ final class Client implements AutoCloseable {
   /** Sends requests until the schedule passes the end of the stream. */
   void run(RunClock clock) throws InterruptedException {
     RandomGenerator random = new SplittableRandom();
+    schedule.skipTo(Math.min(0, clock.getElapsedNanos()));
     long endNanos = stream.end().toNanos();
     for (long startNanos = schedule.claimArrivalNanos(random);
         startNanos < endNanos;

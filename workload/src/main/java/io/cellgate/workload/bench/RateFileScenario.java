@@ -56,7 +56,7 @@ public final class RateFileScenario implements Scenario {
         progress.accept(e.getMessage() + "; the rate is unchanged");
       }
       int lastSecond = control.getTimeline().getLastClosedSecond();
-      if (lastSecond >= 0 && lastSecond - PROGRESS_INTERVAL_SECONDS >= reportedSecond) {
+      if (lastSecond >= reportedSecond + PROGRESS_INTERVAL_SECONDS) {
         reportedSecond = lastSecond;
         RequestSummary reads =
             control
