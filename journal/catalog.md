@@ -75,3 +75,10 @@ refuses with 9003. Never reading from replicas would be simpler, but a router th
 
 The same runs showed a second fault, in 4 of about 90 restarts: a starting router refused reads with 9001 as soon as one shard had reported and
 another had not. It now calls a shard unreadable only after reports have arrived for 1 s. The test reports a client's error at once.
+
+## A backfill blocked writers
+
+A backfill transaction kept up to 256 row locks while it queued for each hot row in turn, and writers reached their lock timeout
+([power-loss.md](power-loss.md)). A batch now waits 10 ms at most, and is then split in 16, down to single rows. Halving would take eight
+round trips to isolate one hot row, and each round of the backfill waits for its slowest part; 16 takes two. Skipping locked rows inside the
+shard program would save those trips, but needs a second locking primitive on the node. These were reasoned, not measured.

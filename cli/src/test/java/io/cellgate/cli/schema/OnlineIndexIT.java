@@ -66,6 +66,34 @@ class OnlineIndexIT {
   }
 
   @Test
+  void doesNotBlockOtherRowsWhileTheBackfillWaitsForALock() throws Exception {
+    TestCluster cluster = TestCluster.getShared();
+    String database = cluster.createDatabase();
+    try (Connection builder = cluster.connect("a", database);
+        Connection writer = cluster.connect("c", database);
+        ExecutorService executor = Executors.newSingleThreadExecutor();
+        Connection blocker = cluster.connect("b", database)) {
+      execute(
+          builder,
+          "CREATE TABLE t (tenant INT, id INT, code INT, PRIMARY KEY (tenant, id))",
+          "INSERT INTO t VALUES (0, 1, 0), (0, 2, 0), (0, 3, 0)");
+      execute(blocker, "BEGIN", "SELECT * FROM t WHERE tenant = 0 AND id = 3 FOR UPDATE");
+      Future<?> build = executor.submit(() -> createIndex(builder));
+      Waiting.waitUntil(
+          "the index is write-only", () -> getIndexStates(writer).equals(List.of("NO")));
+
+      execute(writer, "SET innodb_lock_wait_timeout = 15");
+      for (int i = 0; i < 50; i++) {
+        execute(writer, "UPDATE t SET code = code + 1 WHERE tenant = 0 AND id = 1");
+      }
+      assertThat(build).isNotDone();
+      execute(blocker, "ROLLBACK");
+      build.get();
+      assertIndexMatchesTable(writer, "plain");
+    }
+  }
+
+  @Test
   void rebuildsIndexAfterRouterCrash() throws Exception {
     try (TestCluster cluster = TestCluster.start(2);
         Connection builder = cluster.connect("a", "app");

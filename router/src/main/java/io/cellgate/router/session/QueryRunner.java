@@ -76,7 +76,7 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
     if (timeoutNanos > 0) {
       timer = state.loop.loop.schedule(timeoutNanos, () -> interruptAfterTimeout(timeoutNanos));
     }
-    if (statement.isMetadataQuery()) {
+    if (statement.needsCurrentCatalog()) {
       refreshCatalog(_ -> true, _ -> startAttempt());
     } else {
       startAttempt();

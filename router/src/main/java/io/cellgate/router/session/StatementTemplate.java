@@ -78,8 +78,9 @@ final class StatementTemplate {
     return database;
   }
 
-  boolean isMetadataQuery() {
-    return isMetadataQuery;
+  /** Returns whether the statement reaches no shard whose guard would detect an old catalog. */
+  boolean needsCurrentCatalog() {
+    return isMetadataQuery || getStatement() instanceof Statement.Explain;
   }
 
   CompiledPlan getPlan(Catalog catalog, @Nullable Object[] parameters, SessionState state) {

@@ -196,7 +196,7 @@ public final class AutoIncrementAllocator {
       request.table().getGuard().writeTo(arguments);
       arguments.writeLong(tableId).writeLong(request.floor()).writeLong(size);
       Sessions.executeAndCommit(
-          Sessions.beginTransaction(request.cluster(), 0),
+          request.cluster().beginTransaction(0, Sessions.LOCK_WAIT_TIMEOUT_NANOS),
           CatalogPrograms.Kind.RESERVE_IDS.createRequest(
               Math.floorMod(tableId, request.cluster().getShardCount()), arguments.toByteArray()),
           Callback.of(

@@ -107,6 +107,7 @@ public final class DdlExecutor {
       Callback<Commit<T>> callback) {
     operation.runTransaction(
         minPosition,
+        Sessions.LOCK_WAIT_TIMEOUT_NANOS,
         retryableErrors,
         (transaction, attempt) ->
             CatalogReader.readCatalog(

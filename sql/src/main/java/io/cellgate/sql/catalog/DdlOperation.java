@@ -13,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 
 /** The transactions of one DDL statement: it retries them, and closes them on cancellation. */
 final class DdlOperation {
@@ -39,10 +40,16 @@ final class DdlOperation {
    */
   <T> void runTransaction(
       long minPosition,
+      long lockWaitTimeoutNanos,
       List<ClusterError> retryableErrors,
       BiConsumer<Transaction, Callback<T>> body,
       Callback<T> callback) {
-    new Attempts<>(minPosition, retryableErrors, body, callback).start();
+    new Attempts<>(
+            () -> cluster.beginTransaction(minPosition, lockWaitTimeoutNanos),
+            retryableErrors,
+            body,
+            callback)
+        .start();
   }
 
   /** Makes every running and later transaction fail with INTERRUPTED, unless it has committed. */
@@ -53,17 +60,17 @@ final class DdlOperation {
 
   private final class Attempts<T> {
     private final long deadlineNanos = loop.nanoTime() + RETRY_TIMEOUT_NANOS;
-    private final long minPosition;
+    private final Supplier<Transaction> beginTransaction;
     private final List<ClusterError> retryableErrors;
     private final BiConsumer<Transaction, Callback<T>> body;
     private final Callback<T> callback;
 
     Attempts(
-        long minPosition,
+        Supplier<Transaction> beginTransaction,
         List<ClusterError> retryableErrors,
         BiConsumer<Transaction, Callback<T>> body,
         Callback<T> callback) {
-      this.minPosition = minPosition;
+      this.beginTransaction = beginTransaction;
       this.retryableErrors = retryableErrors;
       this.body = body;
       this.callback = callback;
@@ -74,7 +81,7 @@ final class DdlOperation {
         callback.onFailure(ClusterError.INTERRUPTED.toException("Query execution was interrupted"));
         return;
       }
-      Transaction transaction = Sessions.beginTransaction(cluster, minPosition);
+      Transaction transaction = beginTransaction.get();
       openTransactions.add(transaction);
       body.accept(
           transaction,

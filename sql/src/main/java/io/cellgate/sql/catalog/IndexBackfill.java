@@ -1,5 +1,7 @@
 package io.cellgate.sql.catalog;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
@@ -18,6 +20,18 @@ import org.jspecify.annotations.Nullable;
  */
 final class IndexBackfill {
   private static final int ROWS_PER_TRANSACTION = 256;
+
+  /**
+   * A batch that queued for one row would block the writers of all the rows that it has locked. It
+   * gives up after this and is split, down to single rows, which queue like any writer.
+   */
+  private static final long BATCH_LOCK_WAIT_TIMEOUT_NANOS = MILLISECONDS.toNanos(10);
+
+  private static final int SPLIT_FACTOR = 16;
+  private static final List<ClusterError> BATCH_TRANSIENT_ERRORS =
+      DdlExecutor.TRANSIENT_ERRORS.stream()
+          .filter(error -> error != ClusterError.LOCK_WAIT_TIMEOUT)
+          .toList();
 
   private final DdlOperation operation;
   private final IndexBuild build;
@@ -57,23 +71,32 @@ final class IndexBackfill {
     void start(List<byte[]> keys, byte[] scanStart) {
       runProgram(
           BackfillPrograms.createScanRequest(shard, build, scanStart),
-          output -> nextKeys = BackfillPrograms.decodeKeys(output));
-      for (int first = 0; first < keys.size(); first += ROWS_PER_TRANSACTION) {
-        runProgram(
-            BackfillPrograms.createWriteRequest(
-                shard,
-                build,
-                keys.subList(first, Math.min(first + ROWS_PER_TRANSACTION, keys.size()))),
-            _ -> {});
-      }
+          output -> nextKeys = BackfillPrograms.decodeKeys(output),
+          null);
+      indexRows(keys, ROWS_PER_TRANSACTION);
       finishStep();
     }
 
-    private void runProgram(ShardRequest request, Consumer<byte[]> acceptOutput) {
+    private void indexRows(List<byte[]> keys, int batchSize) {
+      for (int first = 0; first < keys.size(); first += batchSize) {
+        List<byte[]> batch = keys.subList(first, Math.min(first + batchSize, keys.size()));
+        runProgram(
+            BackfillPrograms.createWriteRequest(shard, build, batch),
+            _ -> {},
+            batch.size() == 1
+                ? null
+                : () -> indexRows(batch, Math.ceilDiv(batch.size(), SPLIT_FACTOR)));
+      }
+    }
+
+    /** With {@code onLocked} the program does not queue for a lock: that runs instead. */
+    private void runProgram(
+        ShardRequest request, Consumer<byte[]> acceptOutput, @Nullable Runnable onLocked) {
       pendingCount++;
       operation.<byte[]>runTransaction(
           startPosition,
-          DdlExecutor.TRANSIENT_ERRORS,
+          onLocked == null ? Sessions.LOCK_WAIT_TIMEOUT_NANOS : BATCH_LOCK_WAIT_TIMEOUT_NANOS,
+          onLocked == null ? DdlExecutor.TRANSIENT_ERRORS : BATCH_TRANSIENT_ERRORS,
           (transaction, attempt) ->
               Sessions.executeAndCommit(
                   transaction,
@@ -90,7 +113,9 @@ final class IndexBackfill {
                 finishStep();
               },
               error -> {
-                if (failure == null) {
+                if (onLocked != null && error.hasCode(ClusterError.LOCK_WAIT_TIMEOUT)) {
+                  onLocked.run();
+                } else if (failure == null) {
                   failure =
                       error.hasCode(ClusterError.SCHEMA_CHANGED)
                           ? CatalogEditor.createDroppedBuildError(build)

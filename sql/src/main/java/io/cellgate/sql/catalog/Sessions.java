@@ -3,7 +3,6 @@ package io.cellgate.sql.catalog;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.runtime.Callback;
-import io.cellgate.core.shard.Cluster;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.ShardSession;
 import io.cellgate.core.shard.Transaction;
@@ -11,13 +10,9 @@ import java.util.List;
 
 /** Steps that the catalog's short transactions share. */
 final class Sessions {
-  private static final long LOCK_WAIT_TIMEOUT_NANOS = SECONDS.toNanos(30);
+  static final long LOCK_WAIT_TIMEOUT_NANOS = SECONDS.toNanos(30);
 
   private Sessions() {}
-
-  static Transaction beginTransaction(Cluster cluster, long minPosition) {
-    return cluster.beginTransaction(minPosition, LOCK_WAIT_TIMEOUT_NANOS);
-  }
 
   /** Returns a callback that closes {@code session} and then calls {@code callback}. */
   static <T> Callback<T> closeBefore(ShardSession session, Callback<T> callback) {
