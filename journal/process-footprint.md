@@ -50,6 +50,19 @@ concurrent collector, for which the check turns itself off.
 The growth was garbage and not a leak: at 90 and 160 s of a run at 4,000 reads/s, the live heap of a primary was 15.3 and 15.2 MB,
 of a replica 16.0 and 15.4 MB, and of a router 10.3 and 10.4 MB.
 
+## Start-up with TLS
+
+A slow start prolongs every outage ([power-loss.md](power-loss.md)). CPU seconds until a process listens, with TLS, alternating three
+times on a busy machine: a node took 4.2 to 4.4 and takes 2.2 to 2.9; a router took 5.6 to 6.0 and takes 3.1 to 3.6. Three changes gave that:
+
+| Change | Alone, in CPU seconds until 1 s after listening |
+|---|---|
+| The JDK decodes PKCS #8 keys, so Netty does not load Bouncy Castle | Router 6.1 to 7.0, then 5.3 to 5.5. No gain on a node, against the profile's prediction |
+| The startup cache is trained with TLS | Node 4.0 to 4.3, then 3.5 to 4.1; router 4.8 to 5.4. A node loads about 260 classes from outside the cache instead of 2,000 |
+| A server builds no model of the other subcommands, and the training run issues its certificates in another JVM | Lost in the machine's noise. The class-load log had shown 0.45 s and 0.15 s for them |
+
+Issuing the certificates inside the training JVM was a mistake: the cache then names three Bouncy Castle classes, and each start verifies two signed jars to load them.
+
 ## Router pauses
 
 A router's young collections took 30 to 61 ms, copying the same 10 MiB of connection state each time. With a tenuring

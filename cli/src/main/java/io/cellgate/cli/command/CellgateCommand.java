@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ParameterException;
@@ -23,30 +24,39 @@ import picocli.CommandLine.UnmatchedArgumentException;
     versionProvider = CellgateCommand.VersionProvider.class,
     scope = ScopeType.INHERIT,
     sortOptions = false,
-    usageHelpWidth = 100,
-    subcommands = {
-      DemoCommand.class,
-      ClusterCommand.class,
-      FaultCommand.class,
-      ExportCommand.class,
-      CutsCommand.class,
-      BenchCommand.class,
-      VerifyCommand.class,
-      TopologyCommand.class,
-      CertificatesCommand.class,
-      ServerCommands.Node.class,
-      ServerCommands.Router.class,
-      StartupCacheCommand.class,
-      CommandLine.HelpCommand.class,
-    })
+    usageHelpWidth = 100)
 public final class CellgateCommand {
+  private static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          DemoCommand.class,
+          ClusterCommand.class,
+          FaultCommand.class,
+          ExportCommand.class,
+          CutsCommand.class,
+          BenchCommand.class,
+          VerifyCommand.class,
+          TopologyCommand.class,
+          CertificatesCommand.class,
+          ServerCommands.Node.class,
+          ServerCommands.Router.class,
+          StartupCacheCommand.class,
+          CommandLine.HelpCommand.class);
+
   public static void main(String[] arguments) {
-    System.exit(createCommandLine().execute(arguments));
+    System.exit(createCommandLine(arguments).execute(arguments));
   }
 
-  public static CommandLine createCommandLine() {
-    return new CommandLine(new CellgateCommand())
-        .setExpandAtFiles(false)
+  /** A node or router skips the models of the other subcommands, which would delay its start. */
+  public static CommandLine createCommandLine(String... arguments) {
+    List<Class<?>> subcommands =
+        switch (arguments.length == 0 ? "" : arguments[0]) {
+          case "node" -> List.of(ServerCommands.Node.class);
+          case "router" -> List.of(ServerCommands.Router.class);
+          default -> SUBCOMMANDS;
+        };
+    CommandLine root = new CommandLine(new CellgateCommand());
+    subcommands.forEach(root::addSubcommand);
+    return root.setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .registerConverter(Duration.class, CellgateCommand::convertDuration)
         .setParameterExceptionHandler((error, _) -> printUsageError(error))

@@ -1,5 +1,6 @@
 package io.cellgate.cli.command;
 
+import io.cellgate.cli.CommandException;
 import io.cellgate.cli.admin.ClusterAdmin;
 import io.cellgate.cli.config.ClusterConfig;
 import io.cellgate.cli.config.DataDirectory;
@@ -10,6 +11,7 @@ import io.cellgate.cli.config.Secrets;
 import io.cellgate.cli.config.TopologyFile;
 import io.cellgate.cli.local.ClusterCreation;
 import io.cellgate.cli.local.LocalCluster;
+import io.cellgate.cli.local.ProcessLauncher;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -44,22 +46,24 @@ final class StartupCacheCommand implements Callable<Integer> {
           "SELECT name, SUM(price) FROM training.items WHERE name >= 'a' GROUP BY name ORDER BY name");
 
   @Override
-  public Integer call() throws IOException, SQLException {
+  public Integer call() throws IOException, SQLException, InterruptedException {
     Path directory = Files.createTempDirectory("cellgate-training");
     ClusterConfig config =
         LocalCluster.planCluster(
-            directory, LocalCluster.Options.DEFAULT.withShardCount(1).withFreePort());
+            directory, LocalCluster.Options.DEFAULT.withShardCount(1).withFreePort(), true);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> deleteFiles(config)));
     config.getSecrets().createSecrets(Secrets.generatePassword());
+
     ClusterCreation.markNodes(config, config.getProcessIds());
     TopologyFile.write(config);
+    issueCertificates(config);
     for (ProcessConfig process : config.getProcesses()) {
       String[] arguments = {
         process.getKind(), "--config", config.getFile().toString(), "--id", process.id()
       };
       Thread.ofPlatform()
           .daemon()
-          .start(() -> CellgateCommand.createCommandLine().execute(arguments));
+          .start(() -> CellgateCommand.createCommandLine(arguments).execute(arguments));
     }
     ProcessConfig router = config.getRouters().getFirst();
     // As a router, since the operator would test the locks that this JVM holds.
@@ -69,7 +73,7 @@ final class StartupCacheCommand implements Callable<Integer> {
     String url =
         "jdbc:mariadb://"
             + Hosts.formatAddress(router.host(), router.mysqlPort())
-            + "/?sslMode=disable&socketTimeout=30000";
+            + "/?sslMode=trust&socketTimeout=30000";
     try (Connection connection =
             DriverManager.getConnection(url, "root", config.getRootPassword());
         Statement statement = connection.createStatement()) {
@@ -78,6 +82,21 @@ final class StartupCacheCommand implements Callable<Integer> {
       }
     }
     return 0;
+  }
+
+  /**
+   * In another JVM: a cache that refers to Bouncy Castle makes each start verify its signed jars.
+   */
+  private static void issueCertificates(ClusterConfig config)
+      throws IOException, InterruptedException {
+    int exitStatus =
+        ProcessLauncher.createCommand("certificates", "--config", config.getFile().toString())
+            .inheritIO()
+            .start()
+            .waitFor();
+    if (exitStatus != 0) {
+      throw new CommandException("'cellgate certificates' exited with status " + exitStatus);
+    }
   }
 
   private static void deleteFiles(ClusterConfig config) {

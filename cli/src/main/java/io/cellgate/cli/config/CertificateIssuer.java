@@ -159,7 +159,7 @@ public final class CertificateIssuer {
     return generator.generateKeyPair();
   }
 
-  private static <T> T readPem(Path file, Class<T> type) throws IOException {
+  static <T> T readPem(Path file, Class<T> type) throws IOException {
     try (PEMParser parser = new PEMParser(Files.newBufferedReader(file))) {
       Object value = parser.readObject();
       if (!type.isInstance(value)) {

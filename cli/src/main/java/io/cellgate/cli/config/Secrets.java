@@ -6,8 +6,8 @@ import io.cellgate.cli.CommandException;
 import io.cellgate.core.auth.PasswordHash;
 import io.cellgate.transport.netty.Membership;
 import io.cellgate.transport.netty.PeerTls;
+import io.cellgate.transport.netty.TlsIdentity;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -70,8 +70,8 @@ public record Secrets(Path directory) {
    */
   public SslContext loadServerTls(String host) {
     try {
-      return SslContextBuilder.forServer(
-              getCertificateFile(host).toFile(), getKeyFile(host).toFile())
+      return new TlsIdentity(getCertificateFile(host), getKeyFile(host))
+          .createServerBuilder()
           .protocols("TLSv1.3", "TLSv1.2")
           .build();
     } catch (SSLException | IllegalArgumentException e) {

@@ -83,7 +83,7 @@ public final class LocalCluster {
     if (Files.exists(file)) {
       return restartCluster(reconfigureCluster(TopologyFile.read(file), options));
     }
-    ClusterConfig config = planCluster(dataDirectory, options);
+    ClusterConfig config = planCluster(dataDirectory, options, false);
     CreationRollback rollback = new CreationRollback(config, directoryExisted);
     try (rollback) {
       config
@@ -122,7 +122,7 @@ public final class LocalCluster {
   }
 
   /** Returns the topology of a new local cluster, without writing anything. */
-  public static ClusterConfig planCluster(Path dataDirectory, Options options) {
+  public static ClusterConfig planCluster(Path dataDirectory, Options options, boolean tls) {
     int shardCount = Objects.requireNonNullElse(options.shardCount(), DEFAULT_SHARD_COUNT);
     long memoryBytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
@@ -141,7 +141,7 @@ public final class LocalCluster {
     ClusterSettings settings =
         ClusterSettings.create(
             ".",
-            false,
+            tls,
             true,
             Objects.requireNonNullElse(options.linkRoundTrip(), DEFAULT_LINK_ROUND_TRIP),
             Math.clamp(

@@ -107,30 +107,31 @@ public final class ProcessLauncher {
     }
   }
 
-  private Process spawnProcess(ProcessConfig process) {
+  /** Returns a builder that runs this installation's {@code cellgate} on this JDK. */
+  public static ProcessBuilder createCommand(String... arguments) {
     String home =
         requireNonNull(
             System.getProperty("cellgate.home"),
             "system property cellgate.home, which bin/cellgate sets");
-    Path logFile = new DataDirectory(config, process.id()).getLogFile();
-    DurableFiles.createDirectories(requireNonNull(logFile.getParent()));
     // nohup lets the process outlive the terminal.
     ProcessBuilder builder =
-        new ProcessBuilder(
-                "nohup",
-                "bash",
-                Path.of(home, "bin", "cellgate").toString(),
-                process.getKind(),
-                "--config",
-                config.getFile().toString(),
-                "--id",
-                process.id())
+        new ProcessBuilder("nohup", "bash", Path.of(home, "bin", "cellgate").toString());
+    builder.command().addAll(List.of(arguments));
+    builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    builder.environment().remove("CELLGATE_PASSWORD");
+    return builder;
+  }
+
+  private Process spawnProcess(ProcessConfig process) {
+    Path logFile = new DataDirectory(config, process.id()).getLogFile();
+    DurableFiles.createDirectories(requireNonNull(logFile.getParent()));
+    ProcessBuilder builder =
+        createCommand(
+                process.getKind(), "--config", config.getFile().toString(), "--id", process.id())
             .directory(config.getDataRoot().toFile())
             .redirectInput(Redirect.from(Path.of("/dev/null").toFile()))
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(logFile.toFile()));
-    builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
-    builder.environment().remove("CELLGATE_PASSWORD");
     try {
       return builder.start();
     } catch (IOException e) {

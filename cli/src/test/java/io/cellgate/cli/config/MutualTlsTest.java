@@ -17,11 +17,17 @@ import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.asn1.sec.ECPrivateKey;
+import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.util.io.pem.PemObject;
+import org.bouncycastle.util.io.pem.PemWriter;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -62,6 +68,26 @@ class MutualTlsTest {
 
   @Test
   void acceptsOperatorCertificate() throws Exception {
+    assertThat(connectAsOperator(secrets.loadPeerTls(Membership.OPERATOR_ID)))
+        .isEqualTo("accepted operator");
+  }
+
+  @Test
+  void acceptsKeyInTraditionalFormat() throws Exception {
+    Path keyFile = secrets.getKeyFile(Membership.OPERATOR_ID);
+    PrivateKeyInfo key = CertificateIssuer.readPem(keyFile, PrivateKeyInfo.class);
+    X509CertificateHolder certificate =
+        CertificateIssuer.readPem(
+            secrets.getCertificateFile(Membership.OPERATOR_ID), X509CertificateHolder.class);
+    ECPrivateKey traditionalKey =
+        new ECPrivateKey(
+            256,
+            ECPrivateKey.getInstance(key.parsePrivateKey()).getKey(),
+            certificate.getSubjectPublicKeyInfo().getPublicKeyData(),
+            key.getPrivateKeyAlgorithm().getParameters());
+    try (PemWriter writer = new PemWriter(Files.newBufferedWriter(keyFile))) {
+      writer.writeObject(new PemObject("EC PRIVATE KEY", traditionalKey.getEncoded()));
+    }
     assertThat(connectAsOperator(secrets.loadPeerTls(Membership.OPERATOR_ID)))
         .isEqualTo("accepted operator");
   }

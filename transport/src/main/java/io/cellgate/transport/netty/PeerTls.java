@@ -3,7 +3,6 @@ package io.cellgate.transport.netty;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
@@ -31,14 +30,16 @@ public record PeerTls(SslContext clientContext, SslContext serverContext) {
   /** Loads PEM files. */
   public static PeerTls load(Path authorityFile, Path certificateFile, Path keyFile)
       throws SSLException {
+    TlsIdentity identity = new TlsIdentity(certificateFile, keyFile);
     return new PeerTls(
-        SslContextBuilder.forClient()
+        identity
+            .createClientBuilder()
             .protocols(PROTOCOL)
-            .keyManager(certificateFile.toFile(), keyFile.toFile())
             .trustManager(authorityFile.toFile())
             .endpointIdentificationAlgorithm("HTTPS")
             .build(),
-        SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile())
+        identity
+            .createServerBuilder()
             .protocols(PROTOCOL)
             .trustManager(authorityFile.toFile())
             .clientAuth(ClientAuth.REQUIRE)

@@ -1,0 +1,64 @@
+package io.cellgate.transport.netty;
+
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.PrivateKey;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.Base64;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A PEM certificate chain and its key. The JDK decodes a PKCS #8 key, because Netty would load
+ * Bouncy Castle for it, which doubles a process's start-up time. Netty reads the older key formats.
+ */
+public record TlsIdentity(Path certificateFile, Path keyFile) {
+  private static final Pattern PKCS8_KEY = Pattern.compile("-BEGIN PRIVATE KEY-+([^-]+)-");
+
+  public SslContextBuilder createServerBuilder() throws SSLException {
+    Decoded decoded = decodeFiles();
+    return decoded == null
+        ? SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile())
+        : SslContextBuilder.forServer(decoded.key(), decoded.chain());
+  }
+
+  SslContextBuilder createClientBuilder() throws SSLException {
+    Decoded decoded = decodeFiles();
+    return decoded == null
+        ? SslContextBuilder.forClient().keyManager(certificateFile.toFile(), keyFile.toFile())
+        : SslContextBuilder.forClient().keyManager(decoded.key(), decoded.chain());
+  }
+
+  private record Decoded(PrivateKey key, List<X509Certificate> chain) {}
+
+  /** Returns null unless the key is in PKCS #8 format. */
+  private @Nullable Decoded decodeFiles() throws SSLException {
+    try (InputStream certificates = Files.newInputStream(certificateFile)) {
+      Matcher key = PKCS8_KEY.matcher(Files.readString(keyFile));
+      List<X509Certificate> chain =
+          CertificateFactory.getInstance("X.509").generateCertificates(certificates).stream()
+              .map(X509Certificate.class::cast)
+              .toList();
+      if (!key.find() || chain.isEmpty()) {
+        return null;
+      }
+      return new Decoded(
+          KeyFactory.getInstance(chain.getFirst().getPublicKey().getAlgorithm())
+              .generatePrivate(
+                  new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(key.group(1)))),
+          chain);
+    } catch (IOException | GeneralSecurityException e) {
+      throw new SSLException(e.toString(), e);
+    }
+  }
+}
