@@ -22,6 +22,9 @@ public interface CommandHandler {
    */
   void logIn(String user, String database);
 
+  /** Called before each command, with the time since the end of the previous one. */
+  default void recordThinkTime(long thinkTimeNanos) {}
+
   /** Runs the statements in {@code payload} from {@code offset}. The handler may keep the array. */
   void executeQuery(byte[] payload, int offset);
 

@@ -297,8 +297,10 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
         return;
       }
       isCommandRunning = true;
+      long responseNanos = lastActivityNanos;
       recordActivity();
       if (isAuthenticated) {
+        getHandler().recordThinkTime(lastActivityNanos - responseNanos);
         runCommand(payload);
       } else {
         authenticator.handlePayload(new PayloadReader(payload));

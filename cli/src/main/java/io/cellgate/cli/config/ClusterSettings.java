@@ -24,8 +24,10 @@ public record ClusterSettings(
     int nodeCacheMebibytes,
     int routerCacheMebibytes,
     int routerThreadCount,
+    int pacingIntervalMicros,
     boolean readLog) {
   public static final int DEFAULT_ROUTER_CACHE_MEBIBYTES = 256;
+  public static final int DEFAULT_PACING_INTERVAL_MICROS = 1000;
   public static final String DEFAULT_SECRETS_DIRECTORY = "secrets";
   public static final int DEFAULT_NODE_CACHE_MEBIBYTES = 256;
 
@@ -49,6 +51,7 @@ public record ClusterSettings(
         nodeCacheMebibytes,
         DEFAULT_ROUTER_CACHE_MEBIBYTES,
         routerThreadCount,
+        DEFAULT_PACING_INTERVAL_MICROS,
         false);
   }
 
@@ -65,6 +68,7 @@ public record ClusterSettings(
         nodeCacheMebibytes,
         routerCacheMebibytes,
         routerThreadCount,
+        pacingIntervalMicros,
         readLog);
   }
 

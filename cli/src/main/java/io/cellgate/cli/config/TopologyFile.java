@@ -67,6 +67,7 @@ public final class TopologyFile {
             .put("node_cache_mib", settings.nodeCacheMebibytes())
             .put("router_cache_mib", settings.routerCacheMebibytes())
             .put("router_threads", settings.routerThreadCount())
+            .put("pacing_interval_us", settings.pacingIntervalMicros())
             .put("read_log", settings.readLog());
     StringBuilder text = new StringBuilder("{\n");
     fields
@@ -115,6 +116,8 @@ public final class TopologyFile {
             fields.readInteger(
                 "router_cache_mib", ClusterSettings.DEFAULT_ROUTER_CACHE_MEBIBYTES, 0, 1 << 16),
             fields.readInteger("router_threads", 0, 0, 256),
+            fields.readInteger(
+                "pacing_interval_us", ClusterSettings.DEFAULT_PACING_INTERVAL_MICROS, 0, 2000),
             fields.readBoolean("read_log", false));
     fields.rejectUnknownFields();
     return new ClusterConfig(file, settings, processes);

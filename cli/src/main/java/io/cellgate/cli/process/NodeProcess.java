@@ -120,6 +120,7 @@ public final class NodeProcess {
     Topology topology = context.config().getTopology();
     NodeSpec spec = context.process().toNodeSpec();
     NettyNetwork network = new NettyNetwork(loop, context.membership());
+    context.enablePacing(loop);
     Disk mirror = new FileSystemDisk(context.directory().createMirrorDirectory());
 
     ReplicatedLog.Factory logFactory =

@@ -1,5 +1,7 @@
 package io.cellgate.cli.process;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
 import io.cellgate.cli.CommandException;
 import io.cellgate.cli.config.ClusterConfig;
 import io.cellgate.cli.config.DataDirectory;
@@ -7,6 +9,7 @@ import io.cellgate.cli.config.ProcessConfig;
 import io.cellgate.core.position.PositionClock;
 import io.cellgate.core.runtime.Counters;
 import io.cellgate.transport.netty.Membership;
+import io.cellgate.transport.netty.NettyEventLoop;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +60,11 @@ record ProcessContext(
     } finally {
       Runtime.getRuntime().halt(1);
     }
+  }
+
+  void enablePacing(NettyEventLoop loop) {
+    long intervalNanos = MICROSECONDS.toNanos(config.getSettings().pacingIntervalMicros());
+    loop.execute(() -> loop.getPacer().setIntervalNanos(intervalNanos));
   }
 
   PositionClock createClock() {

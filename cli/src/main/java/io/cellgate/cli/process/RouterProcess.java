@@ -62,11 +62,10 @@ public final class RouterProcess {
     for (NettyEventLoop loop : loops.getLoops()) {
       NettyNetwork network = new NettyNetwork(loop, context.membership());
       networks.put(loop, network);
+      context.enablePacing(loop);
       sqlLoops.add(
           new SqlLoop(
-              loop.getExecutor(),
-              loop,
-              loop.callAndWait(() -> new ClusterClient(monitor, loop, network, results))));
+              loop, loop.callAndWait(() -> new ClusterClient(monitor, loop, network, results))));
     }
     Supervisor supervisor =
         new Supervisor(

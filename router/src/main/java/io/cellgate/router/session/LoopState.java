@@ -6,6 +6,7 @@ import io.cellgate.core.shard.Cluster;
 import io.cellgate.mysql.StateChange;
 import io.cellgate.sql.catalog.CatalogCache;
 import io.cellgate.sql.parser.Normalizer;
+import io.cellgate.transport.netty.LoopPacer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import java.util.Map;
 /** What the sessions of one event loop share. Only that loop uses its mutable members. */
 final class LoopState {
   final EventLoop loop;
+  final LoopPacer pacer;
   final Cluster cluster;
   final AccountRefresher accounts;
   final AdmissionControl admission;
@@ -24,6 +26,7 @@ final class LoopState {
 
   LoopState(SqlLoop sqlLoop, long clusterId, CatalogCache catalogs) {
     this.loop = sqlLoop.loop();
+    this.pacer = sqlLoop.loop().getPacer();
     this.cluster = sqlLoop.cluster();
     this.admission = new AdmissionControl(loop, cluster::isRecovering);
     this.clusterId = clusterId;

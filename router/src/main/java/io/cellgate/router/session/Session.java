@@ -89,6 +89,11 @@ final class Session implements CommandHandler {
   }
 
   @Override
+  public void recordThinkTime(long thinkTimeNanos) {
+    state.loop.pacer.recordCommand(thinkTimeNanos);
+  }
+
+  @Override
   public void executeQuery(byte[] payload, int offset) {
     try {
       executeText(payload, offset);

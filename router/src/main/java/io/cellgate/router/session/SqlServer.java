@@ -57,7 +57,7 @@ public final class SqlServer implements AutoCloseable {
             limits.writeTimeout(),
             server.memoryBudget);
     for (int index = 0; index < loops.size(); index++) {
-      loopsByChannelLoop.put(loops.get(index).channelLoop(), server.loops.get(index));
+      loopsByChannelLoop.put(loops.get(index).loop().getExecutor(), server.loops.get(index));
     }
   }
 

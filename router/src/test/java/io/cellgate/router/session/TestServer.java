@@ -50,8 +50,7 @@ final class TestServer implements AutoCloseable {
     SqlServerOptions options =
         new SqlServerOptions(
             CLUSTER_ID, "router", PasswordHash.compute(PASSWORD), null, false, limits, readLog);
-    SqlServer router =
-        new SqlServer(options, List.of(new SqlLoop(loop.getExecutor(), loop, cluster)), counters);
+    SqlServer router = new SqlServer(options, List.of(new SqlLoop(loop, cluster)), counters);
     routers.add(router);
     return router
         .listen(

@@ -1,10 +1,12 @@
 package io.cellgate.transport.netty;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
@@ -20,7 +22,10 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
@@ -39,11 +44,17 @@ public final class EventLoops implements AutoCloseable {
    * @param onFatalError receives each exception that escapes a task or a connection handler
    */
   public EventLoops(String threadName, int loopCount, Consumer<Throwable> onFatalError) {
+    IoHandlerFactory handlerFactory =
+        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+    Map<Executor, LoopPacer> pacers = new HashMap<>();
+    IoHandlerFactory pacedFactory =
+        executor ->
+            new PacedIoHandler(
+                handlerFactory.newHandler(executor),
+                pacers.computeIfAbsent(executor, _ -> new LoopPacer()));
     group =
         new MultiThreadIoEventLoopGroup(
-            loopCount,
-            new DefaultThreadFactory(threadName, true),
-            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+            loopCount, new DefaultThreadFactory(threadName, true), pacedFactory);
     // No queue: a log fsync must not wait behind an engine flush. Callers bound their own calls.
     blockingExecutor =
         Executors.newCachedThreadPool(
@@ -51,7 +62,10 @@ public final class EventLoops implements AutoCloseable {
     for (EventExecutor executor : group) {
       loops.add(
           new NettyEventLoop(
-              (io.netty.channel.EventLoop) executor, blockingExecutor, onFatalError));
+              (io.netty.channel.EventLoop) executor,
+              requireNonNull(pacers.get(executor)),
+              blockingExecutor,
+              onFatalError));
     }
   }
 

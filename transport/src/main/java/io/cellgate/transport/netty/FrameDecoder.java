@@ -8,13 +8,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Splits a byte stream into frames: a big-endian 32-bit payload length, then the payload. The
- * lengths {@link #KEEPALIVE} and {@link #IDLE_KEEPALIVE} have no payload. Whole frames are read in
- * place; only a frame that spans reads is copied.
+ * negative lengths below have no payload. Whole frames are read in place; only a frame that spans
+ * reads is copied.
  */
 final class FrameDecoder {
   static final int HEADER_BYTES = Integer.BYTES;
   static final int KEEPALIVE = -1;
   static final int IDLE_KEEPALIVE = -2;
+
+  /** Ends a batch whose sender is paced for its clients; see {@link LoopPacer}. */
+  static final int PACED_BATCH = -3;
 
   /** The read that completes a frame can bring this much more. */
   private static final int MAX_READ_BYTES = 64 << 10;
@@ -27,6 +30,8 @@ final class FrameDecoder {
     void onFrame(ByteReader payload);
 
     void onKeepalive(boolean isPeerIdle);
+
+    void onPacedBatch();
 
     void onInvalidLength(int length);
   }
@@ -51,6 +56,8 @@ final class FrameDecoder {
       int payloadLength = input.readInt();
       if (payloadLength == KEEPALIVE || payloadLength == IDLE_KEEPALIVE) {
         receiver.onKeepalive(payloadLength == IDLE_KEEPALIVE);
+      } else if (payloadLength == PACED_BATCH) {
+        receiver.onPacedBatch();
       } else {
         if (payloadLength < 0 || payloadLength > receiver.getMaxFrameBytes()) {
           receiver.onInvalidLength(payloadLength);

@@ -159,6 +159,9 @@ abstract sealed class NettyConnection extends ChannelInboundHandlerAdapter
         abort("more than " + MAX_QUEUED_BYTES + " bytes are queued for it");
         return;
       }
+      if (network.getLoop().getPacer().isPacedForClients()) {
+        outbound.writeInt(FrameDecoder.PACED_BATCH);
+      }
       writeToChannel(outbound);
       outbound.truncate(0);
     }
@@ -220,6 +223,13 @@ abstract sealed class NettyConnection extends ChannelInboundHandlerAdapter
   @Override
   public final void onKeepalive(boolean isPeerIdle) {
     liveness.recordReceive(isPeerIdle);
+  }
+
+  @Override
+  public final void onPacedBatch() {
+    if (authenticated) {
+      network.getLoop().getPacer().recordPeerBatch();
+    }
   }
 
   @Override

@@ -20,6 +20,7 @@ import java.util.random.RandomGenerator;
 /** An {@link EventLoop} on a Netty thread. After a fatal error or shutdown it runs no more work. */
 public final class NettyEventLoop implements EventLoop {
   private final io.netty.channel.EventLoop executor;
+  private final LoopPacer pacer;
   private final Executor blockingExecutor;
   private final Consumer<Throwable> onFatalError;
   private final RandomGenerator random =
@@ -29,9 +30,11 @@ public final class NettyEventLoop implements EventLoop {
 
   NettyEventLoop(
       io.netty.channel.EventLoop executor,
+      LoopPacer pacer,
       Executor blockingExecutor,
       Consumer<Throwable> onFatalError) {
     this.executor = executor;
+    this.pacer = pacer;
     this.blockingExecutor = blockingExecutor;
     this.onFatalError = onFatalError;
   }
@@ -39,6 +42,11 @@ public final class NettyEventLoop implements EventLoop {
   /** Returns the Netty loop, for registering channels. */
   public io.netty.channel.EventLoop getExecutor() {
     return executor;
+  }
+
+  /** Returns the pacer, which only this loop may call. */
+  public LoopPacer getPacer() {
+    return pacer;
   }
 
   @Override

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 class FrameDecoderTest implements FrameDecoder.Receiver {
   private final List<byte[]> frames = new ArrayList<>();
   private int idleKeepaliveCount;
+  private int pacedBatchCount;
   private final List<Integer> invalidLengths = new ArrayList<>();
 
   @Property(tries = 300, seed = "1")
@@ -23,10 +24,12 @@ class FrameDecoderTest implements FrameDecoder.Receiver {
       @ForAll @IntRange(min = 1, max = 700) int readLength) {
     frames.clear();
     idleKeepaliveCount = 0;
+    pacedBatchCount = 0;
     ByteWriter stream = new ByteWriter();
     for (byte[] payload : payloads) {
       FrameDecoder.writeFrame(writer -> writer.writeRaw(payload), stream);
       stream.writeInt(FrameDecoder.KEEPALIVE).writeInt(FrameDecoder.IDLE_KEEPALIVE);
+      stream.writeInt(FrameDecoder.PACED_BATCH);
     }
     FrameDecoder decoder = new FrameDecoder(this);
     ByteReader input = new ByteReader(stream.toByteArray());
@@ -36,6 +39,7 @@ class FrameDecoderTest implements FrameDecoder.Receiver {
     }
     assertThat(frames).containsExactlyElementsOf(payloads);
     assertThat(idleKeepaliveCount).isEqualTo(payloads.size());
+    assertThat(pacedBatchCount).isEqualTo(payloads.size());
   }
 
   @Test
@@ -57,6 +61,11 @@ class FrameDecoderTest implements FrameDecoder.Receiver {
   @Override
   public void onKeepalive(boolean isPeerIdle) {
     idleKeepaliveCount += isPeerIdle ? 1 : 0;
+  }
+
+  @Override
+  public void onPacedBatch() {
+    pacedBatchCount++;
   }
 
   @Override

@@ -1,0 +1,79 @@
+package io.cellgate.transport.netty;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+/**
+ * Decides whether an event loop polls its sockets once per interval instead of waking for every
+ * packet. That spares the senders a wake-up each and makes batches, for up to one interval of added
+ * latency. It is done only under load, and never for clients whose throughput depends on latency.
+ * Owned by the loop's thread. See journal/loop-pacing.md.
+ */
+public final class LoopPacer {
+  static final long WINDOW_NANOS = MILLISECONDS.toNanos(100);
+
+  /** Below these rates, most passes would find nothing to combine. */
+  private static final double MIN_COMMANDS_PER_INTERVAL = 3;
+
+  private static final double MIN_PEER_BATCHES_PER_INTERVAL = 1.25;
+
+  /** Clients that are idle for less, on average, would lose throughput to the added latency. */
+  private static final int MIN_THINK_TIME_INTERVALS = 4;
+
+  /** Keeps a few long-idle connections from outweighing busy ones in the mean. */
+  private static final int MAX_THINK_TIME_INTERVALS = 20;
+
+  private long intervalNanos;
+  private long windowStartNanoTime;
+  private long passStartNanoTime;
+  private long commandCount;
+  private long thinkTimeSumNanos;
+  private long peerBatchCount;
+  private boolean isPacedForClients;
+  private boolean isPacedForPeers;
+
+  /** Sets the time between polls of a paced loop. The default, 0, turns pacing off. */
+  public void setIntervalNanos(long intervalNanos) {
+    this.intervalNanos = intervalNanos;
+  }
+
+  /** Counts a client's command that came {@code thinkTimeNanos} after its previous response. */
+  public void recordCommand(long thinkTimeNanos) {
+    commandCount++;
+    thinkTimeSumNanos += Math.min(thinkTimeNanos, MAX_THINK_TIME_INTERVALS * intervalNanos);
+  }
+
+  /** Counts a batch of messages from a loop for which {@link #isPacedForClients} holds. */
+  void recordPeerBatch() {
+    peerBatchCount++;
+  }
+
+  /** Returns whether this loop's clients tolerate the delay, so that its peers may add it too. */
+  boolean isPacedForClients() {
+    return isPacedForClients;
+  }
+
+  /** Returns how long to sleep before the pass that could start at {@code now}. */
+  long planPause(long now, boolean hasPendingWork) {
+    if (Math.abs(now - windowStartNanoTime) >= WINDOW_NANOS) {
+      finishWindow(now);
+    }
+    long pauseNanos =
+        (isPacedForClients || isPacedForPeers) && !hasPendingWork
+            ? Math.max(0, passStartNanoTime + intervalNanos - now)
+            : 0;
+    passStartNanoTime = now + pauseNanos;
+    return pauseNanos;
+  }
+
+  private void finishWindow(long now) {
+    double windowsPerInterval = (double) intervalNanos / (now - windowStartNanoTime);
+    isPacedForClients =
+        commandCount * windowsPerInterval >= MIN_COMMANDS_PER_INTERVAL
+            && thinkTimeSumNanos >= commandCount * MIN_THINK_TIME_INTERVALS * intervalNanos;
+    isPacedForPeers = peerBatchCount * windowsPerInterval >= MIN_PEER_BATCHES_PER_INTERVAL;
+    windowStartNanoTime = now;
+    commandCount = 0;
+    thinkTimeSumNanos = 0;
+    peerBatchCount = 0;
+  }
+}

@@ -1,0 +1,84 @@
+package io.cellgate.transport.netty;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class LoopPacerTest {
+  private static final long INTERVAL_NANOS = 1_000_000;
+  private static final long LONG_THINK_TIME_NANOS = 10 * INTERVAL_NANOS;
+  private static final long PASS_NANOS = 300_000;
+
+  private final LoopPacer pacer = new LoopPacer();
+
+  /** Monotonic time can be negative. */
+  private long now = -1_000_000_000;
+
+  @BeforeEach
+  void startFirstWindow() {
+    pacer.setIntervalNanos(INTERVAL_NANOS);
+    pacer.planPause(now, false);
+  }
+
+  @Test
+  void busyLoopWithIdleClientsSleepsForTheRestOfTheInterval() {
+    recordCommands(1000, LONG_THINK_TIME_NANOS);
+    assertThat(planPauseInNextWindow()).isEqualTo(INTERVAL_NANOS - PASS_NANOS);
+    assertThat(pacer.isPacedForClients()).isTrue();
+  }
+
+  @Test
+  void pendingWorkAndLongPassesAreNotDelayed() {
+    recordCommands(1000, LONG_THINK_TIME_NANOS);
+    now += planPauseInNextWindow();
+    assertThat(pacer.planPause(now + 1, true)).isZero();
+    assertThat(pacer.planPause(now + 2 * INTERVAL_NANOS, false)).isZero();
+  }
+
+  @Test
+  void lightLoadIsNotPaced() {
+    recordCommands(200, LONG_THINK_TIME_NANOS);
+    assertThat(planPauseInNextWindow()).isZero();
+  }
+
+  @Test
+  void closedLoopClientsEndPacingEvenBesideIdleConnections() {
+    recordCommands(1000, LONG_THINK_TIME_NANOS);
+    assertThat(planPauseInNextWindow()).isPositive();
+
+    recordCommands(1000, INTERVAL_NANOS);
+    recordCommands(10, 3600_000 * INTERVAL_NANOS);
+    assertThat(planPauseInNextWindow()).isZero();
+  }
+
+  @Test
+  void pacedPeersPaceThisLoopButNotItsOtherPeers() {
+    for (int index = 0; index < 200; index++) {
+      pacer.recordPeerBatch();
+    }
+    assertThat(planPauseInNextWindow()).isPositive();
+    assertThat(pacer.isPacedForClients()).isFalse();
+    assertThat(planPauseInNextWindow()).isZero();
+  }
+
+  @Test
+  void intervalOfZeroTurnsPacingOff() {
+    pacer.setIntervalNanos(0);
+    recordCommands(100_000, LONG_THINK_TIME_NANOS);
+    assertThat(planPauseInNextWindow()).isZero();
+    assertThat(pacer.isPacedForClients()).isFalse();
+  }
+
+  private void recordCommands(int commandCount, long thinkTimeNanos) {
+    for (int index = 0; index < commandCount; index++) {
+      pacer.recordCommand(thinkTimeNanos);
+    }
+  }
+
+  private long planPauseInNextWindow() {
+    now += LoopPacer.WINDOW_NANOS;
+    now += pacer.planPause(now, false) + PASS_NANOS;
+    return pacer.planPause(now, false);
+  }
+}
