@@ -211,6 +211,7 @@ final class SessionState implements StatementEnvironment, VariableReader {
       case DATABASE -> database;
       case USER -> user + "@%";
       case VERSION -> SystemVariables.VERSION;
+      case POSITION_TOKEN -> encodeToken(position);
       case CONNECTION_ID -> (long) connection.getId();
     };
   }

@@ -12,14 +12,17 @@ public enum SessionValue {
   DATABASE,
   USER,
   VERSION,
-  CONNECTION_ID;
+  CONNECTION_ID,
+
+  /** {@code @@position_token}, which follows most writes and so needs a cacheable plan. */
+  POSITION_TOKEN;
 
   public SqlType getType() {
     return switch (this) {
       case NOW -> Coercions.PRECISE_DATETIME;
       case LAST_INSERT_ID, CONNECTION_ID -> SqlType.UNSIGNED_BIGINT;
       case ROW_COUNT, FOUND_ROWS -> SqlType.BIGINT;
-      case DATABASE, USER, VERSION -> SqlType.STRING;
+      case DATABASE, USER, VERSION, POSITION_TOKEN -> SqlType.STRING;
     };
   }
 }

@@ -65,11 +65,7 @@ final class StatementBinder {
 
           @Override
           public BoundExpression bindSessionValue(SessionValue value) {
-            if (!sessionValues.contains(value)) {
-              sessionValues.add(value);
-            }
-            int slot = context.parameterTypes().size() + sessionValues.indexOf(value);
-            return new ParameterSlot(slot, value.getType());
+            return allocateSlot(value);
           }
 
           @Override
@@ -80,9 +76,19 @@ final class StatementBinder {
         strict);
   }
 
+  private BoundExpression allocateSlot(SessionValue value) {
+    if (!sessionValues.contains(value)) {
+      sessionValues.add(value);
+    }
+    int slot = context.parameterTypes().size() + sessionValues.indexOf(value);
+    return new ParameterSlot(slot, value.getType());
+  }
+
   private @Nullable BoundExpression resolveInAnyClause(Expression node) {
     return switch (node) {
       case Parameter(int index) -> new ParameterSlot(index, context.parameterTypes().get(index));
+      case SystemVariable(String name, boolean _) when name.equals("position_token") ->
+          allocateSlot(SessionValue.POSITION_TOKEN);
       case SystemVariable _, UserVariable _ -> {
         cacheable = false;
         Object value = context.variables().readVariable(node);
