@@ -2,6 +2,7 @@ package io.cellgate.sql.execution;
 
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
+import io.cellgate.core.shard.Transaction;
 import io.cellgate.sql.plan.Operation;
 import io.cellgate.sql.plan.Plan;
 
@@ -16,6 +17,10 @@ public interface Execution {
     ExecutionContext complete = context.appendSessionValues(plan.sessionValues());
     return switch (plan.operation()) {
       case Operation.PointRead read -> new PointReadExecution(read, complete, sink, callback);
+      case Operation.KeyListRead read ->
+          complete.session() instanceof Transaction
+              ? new QueryExecution(read.query(), complete, sink, callback)
+              : new KeyListExecution(read, complete, sink, callback);
       case Operation.Query query -> new QueryExecution(query, complete, sink, callback);
       case Operation.Insert insert -> new InsertExecution(insert, complete, callback);
       case Operation.Modify modify -> new ModifyExecution(modify, complete, callback);

@@ -49,6 +49,7 @@ final class ExplainExecution extends StepwiseExecution {
               read.route().path(),
               findShards(read.route()),
               List.of("point read"));
+      case Operation.KeyListRead read -> describeQuery(read.query(), List.of());
       case Operation.Query query -> describeQuery(query, List.of());
       case Operation.Insert insert ->
           writeRow(

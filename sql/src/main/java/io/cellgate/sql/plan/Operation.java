@@ -16,6 +16,12 @@ public sealed interface Operation {
       implements Operation {}
 
   /**
+   * A {@code query} of plain columns by a few whole primary keys. On replicas it runs as one {@code
+   * pointProgram} per key.
+   */
+  record KeyListRead(Query query, byte[] pointProgram) implements Operation {}
+
+  /**
    * Any other SELECT. {@code program} outputs rows of {@code projection}, or partial groups that
    * the router merges, filters by {@code having} and then projects.
    *

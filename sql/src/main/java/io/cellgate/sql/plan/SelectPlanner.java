@@ -6,12 +6,10 @@ import io.cellgate.sql.expression.Aggregate;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.ColumnSlot;
 import io.cellgate.sql.program.Aggregation;
-import io.cellgate.sql.program.PointReadProgram;
 import io.cellgate.sql.program.Projection;
 import io.cellgate.sql.program.RowOutput;
 import io.cellgate.sql.program.SelectProgram;
 import io.cellgate.sql.program.SortKey;
-import io.cellgate.sql.program.TableScan;
 import io.cellgate.sql.type.TypeKind;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -50,7 +48,7 @@ final class SelectPlanner {
     return binder.createPlan(
         selectList.describeColumns(isGrouped() && groupKeys.isEmpty()),
         access,
-        isPointRead(query) ? createPointRead(query) : query);
+        PointReadPlanner.simplifyQuery(query));
   }
 
   Operation.Query createQuery() {
@@ -202,27 +200,5 @@ final class SelectPlanner {
           "DISTINCT with ORDER BY on a value that is not in the select list");
     }
     expression.getOperands().forEach(this::requireComputableFromOutputs);
-  }
-
-  private static boolean isPointRead(Operation.Query query) {
-    TableScan scan = query.program().scans().getFirst();
-    return query.program().scans().size() == 1
-        && scan.path().index().isPrimary()
-        && scan.path().selectsAtMostOneRow()
-        && scan.filters().isEmpty()
-        && !query.program().locking()
-        && query.offset() == null
-        && query.program().rowOutput() instanceof Projection projection
-        && projection.outputs().stream().allMatch(ColumnSlot.class::isInstance);
-  }
-
-  private static Operation createPointRead(Operation.Query query) {
-    int[] columns =
-        Expressions.findColumnSlots(query.projection().outputs().stream())
-            .mapToInt(Integer::intValue)
-            .toArray();
-    PointReadProgram program =
-        new PointReadProgram(query.program().scans().getFirst().table(), columns);
-    return new Operation.PointRead(query.route(), program.encode(), query.limit());
   }
 }

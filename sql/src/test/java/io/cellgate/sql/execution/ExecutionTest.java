@@ -48,11 +48,36 @@ class ExecutionTest {
   }
 
   @Test
-  void multiKeyReadIsOneRequestPerShard() {
-    assertThat(database.run("SELECT id FROM stock WHERE id IN (1,2,3,4,5,6,7,8,9,10,11,12)"))
+  void shortKeyListIsThePointReadsOfItsDistinctKeys() {
+    database.run("SELECT quantity, id FROM stock WHERE id = 17");
+    assertThat(database.run("SELECT quantity, id FROM stock WHERE id IN (17, 18, 17, NULL, 9999)"))
+        .hasSize(2);
+    assertThat(getBatchSizes()).containsExactly(1, 3);
+    assertThat(cluster.getBatches().getLast())
+        .usingRecursiveFieldByFieldElementComparator()
+        .contains(cluster.getBatches().getFirst().getFirst());
+
+    database.selectLimit = 1;
+    assertThat(database.run("SELECT id FROM stock WHERE id IN (17, 18)")).hasSize(1);
+  }
+
+  @Test
+  void otherKeyListsAreOneRequestPerShard() {
+    database.run("CREATE TABLE documents (id INT PRIMARY KEY, body TEXT)");
+    cluster.startRecording();
+    String shortList = " WHERE id IN (1,2,3,4,5,6,7,8,9,10,11,12)";
+    String longList =
+        IntStream.range(0, 40)
+            .mapToObj(String::valueOf)
+            .collect(Collectors.joining(",", " WHERE id IN (", ")"));
+    assertThat(database.run("SELECT id FROM stock" + longList)).hasSize(40);
+    assertThat(cluster.getOperations()).filteredOn("get"::equals).hasSize(40);
+    assertThat(database.run("SELECT id FROM stock" + shortList, database.beginTransaction()))
         .hasSize(12);
-    assertThat(getBatchSizes()).containsExactly(SHARD_COUNT);
-    assertThat(cluster.getOperations()).filteredOn("get"::equals).hasSize(12);
+    assertThat(database.run("SELECT id FROM stock" + shortList + " ORDER BY id DESC"))
+        .startsWith("12", "11", "10");
+    assertThat(database.run("SELECT body FROM documents" + shortList)).isEmpty();
+    assertThat(getBatchSizes()).containsExactly(SHARD_COUNT, SHARD_COUNT, SHARD_COUNT, SHARD_COUNT);
   }
 
   @Test

@@ -1,0 +1,72 @@
+package io.cellgate.sql.plan;
+
+import io.cellgate.sql.expression.BoundExpression;
+import io.cellgate.sql.expression.ColumnSlot;
+import io.cellgate.sql.program.KeyCondition;
+import io.cellgate.sql.program.PointReadProgram;
+import io.cellgate.sql.program.Projection;
+import io.cellgate.sql.program.TableScan;
+
+/** Finds the queries that only copy columns of rows with known primary keys. */
+final class PointReadPlanner {
+  /** A key that misses the cache costs more in a request of its own than in a scan. */
+  private static final int MAX_LISTED_KEYS = 32;
+
+  /** The rows of a key list are not paged, so their declared width is limited. */
+  private static final int MAX_LISTED_ROW_LENGTH = 8192;
+
+  private PointReadPlanner() {}
+
+  /** Returns a cheaper equivalent of {@code query}, or else {@code query}. */
+  static Operation simplifyQuery(Operation.Query query) {
+    if (!copiesRowsByPrimaryKey(query)) {
+      return query;
+    }
+    TableScan scan = query.program().scans().getFirst();
+    if (scan.path().selectsAtMostOneRow()) {
+      return new Operation.PointRead(query.route(), encodeProgram(query), query.limit());
+    }
+    return isShortKeyList(query, scan)
+        ? new Operation.KeyListRead(query, encodeProgram(query))
+        : query;
+  }
+
+  private static boolean copiesRowsByPrimaryKey(Operation.Query query) {
+    TableScan scan = query.program().scans().getFirst();
+    return query.program().scans().size() == 1
+        && scan.path().index().isPrimary()
+        && scan.path().selectsSingleKeys()
+        && scan.filters().isEmpty()
+        && !query.program().locking()
+        && query.offset() == null
+        && query.program().rowOutput() instanceof Projection projection
+        && projection.outputs().stream().allMatch(ColumnSlot.class::isInstance);
+  }
+
+  private static boolean isShortKeyList(Operation.Query query, TableScan scan) {
+    Projection projection = query.projection();
+    return query.inlineRows() == null
+        && query.limit() == null
+        && projection.sortKeys().isEmpty()
+        && !projection.distinct()
+        && scan.path().conditions().stream().mapToDouble(KeyCondition::getSpanCount).sum()
+            <= MAX_LISTED_KEYS
+        && projection.outputs().stream().mapToLong(PointReadPlanner::getMaxLength).sum()
+            <= MAX_LISTED_ROW_LENGTH;
+  }
+
+  private static long getMaxLength(BoundExpression column) {
+    return switch (column.type().kind()) {
+      case TEXT, BLOB, JSON -> Integer.MAX_VALUE;
+      default -> column.type().length();
+    };
+  }
+
+  private static byte[] encodeProgram(Operation.Query query) {
+    int[] columns =
+        Expressions.findColumnSlots(query.projection().outputs().stream())
+            .mapToInt(Integer::intValue)
+            .toArray();
+    return new PointReadProgram(query.program().scans().getFirst().table(), columns).encode();
+  }
+}
