@@ -134,8 +134,19 @@ public final class VersionStore {
       return cached.readNullableBytes();
     }
     byte[] value = engine.get(key);
-    rowCache.put(key, new ByteWriter().writeNullableBytes(value).toByteArray());
+    cacheRow(key, value);
     return value;
+  }
+
+  /** A row that was read before is likely to be read again, and then needs no engine call. */
+  private void updateCachedRow(Write write) {
+    if (rowCache.find(write.key()) != null) {
+      cacheRow(write.key(), write.value());
+    }
+  }
+
+  private void cacheRow(byte[] key, byte @Nullable [] value) {
+    rowCache.put(key, new ByteWriter().writeNullableBytes(value).toByteArray());
   }
 
   /**
@@ -248,7 +259,7 @@ public final class VersionStore {
     while (storedCount > 0 && remainingCount > 0) {
       Change change = changes.getFirst();
       if (releasedCount < change.versions().size()) {
-        rowCache.remove(change.versions().get(releasedCount++).write().key());
+        updateCachedRow(change.versions().get(releasedCount++).write());
         chains.removeOldestVersion(chainsInLogOrder.removeFirst());
         remainingCount--;
       } else {
