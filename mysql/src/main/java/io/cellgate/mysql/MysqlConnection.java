@@ -37,6 +37,7 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
   private final Channel channel;
   private final int id;
   private final ServerSettings settings;
+  private final ResponseBatch batch;
   private final PacketSequence sequence = new PacketSequence();
   private final PacketDecoder decoder;
   private final PacketWriter packets;
@@ -55,10 +56,11 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
   private Cancellable idleCheck = Cancellable.NONE;
   private long lastActivityNanos;
 
-  public MysqlConnection(Channel channel, int id, ServerSettings settings) {
+  public MysqlConnection(Channel channel, int id, ServerSettings settings, ResponseBatch batch) {
     this.channel = channel;
     this.id = id;
     this.settings = settings;
+    this.batch = batch;
     this.decoder = new PacketDecoder(settings.memoryBudget(), sequence);
     this.packets = new PacketWriter(channel, sequence);
     this.responses = new ResponseWriter(this, packets);
@@ -275,7 +277,9 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
     } finally {
       isProcessingInput = false;
     }
-    packets.flush();
+    if (packets.hasUnsentPackets()) {
+      batch.add(packets);
+    }
     if (input.isReadable()) {
       input.discardSomeReadBytes();
     } else {

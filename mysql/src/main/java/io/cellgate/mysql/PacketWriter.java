@@ -58,6 +58,10 @@ final class PacketWriter {
     }
   }
 
+  boolean hasUnsentPackets() {
+    return buffer != null;
+  }
+
   void flush() {
     if (buffer != null) {
       sendBuffer(takeBuffer(buffer.writerIndex(completeLength)));

@@ -44,7 +44,8 @@ final class WireClient {
             LOGIN_TIMEOUT,
             Duration.ofSeconds(60),
             budget);
-    MysqlConnection connection = new MysqlConnection(channel, 7, settings);
+    MysqlConnection connection =
+        new MysqlConnection(channel, 7, settings, new ResponseBatch(Runnable::run));
     handler = new EchoHandler(connection.getResponses());
     connection.start(handler);
     PayloadReader greeting = new PayloadReader(readPayload());

@@ -3,6 +3,7 @@ package io.cellgate.router.session;
 import io.cellgate.core.position.PositionToken;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.shard.Cluster;
+import io.cellgate.mysql.ResponseBatch;
 import io.cellgate.mysql.StateChange;
 import io.cellgate.sql.catalog.CatalogCache;
 import io.cellgate.sql.parser.Normalizer;
@@ -15,6 +16,7 @@ import java.util.Map;
 final class LoopState {
   final EventLoop loop;
   final LoopPacer pacer;
+  final ResponseBatch responseBatch;
   final Cluster cluster;
   final AccountRefresher accounts;
   final AdmissionControl admission;
@@ -27,6 +29,7 @@ final class LoopState {
   LoopState(SqlLoop sqlLoop, long clusterId, CatalogCache catalogs) {
     this.loop = sqlLoop.loop();
     this.pacer = sqlLoop.loop().getPacer();
+    this.responseBatch = new ResponseBatch(loop::execute);
     this.cluster = sqlLoop.cluster();
     this.admission = new AdmissionControl(loop, cluster::isRecovering);
     this.clusterId = clusterId;

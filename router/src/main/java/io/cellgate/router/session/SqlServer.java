@@ -108,7 +108,7 @@ public final class SqlServer implements AutoCloseable {
   private void acceptClient(Channel channel) {
     LoopState loop = requireNonNull(loopsByChannelLoop.get(channel.eventLoop()));
     int id = lastConnectionId.updateAndGet(lastId -> lastId % Integer.MAX_VALUE + 1);
-    MysqlConnection connection = new MysqlConnection(channel, id, settings);
+    MysqlConnection connection = new MysqlConnection(channel, id, settings, loop.responseBatch);
     if (server.connectionPermits.tryAcquire()) {
       server.counters.connections.increment();
       Session session = new Session(server, loop, connection);
