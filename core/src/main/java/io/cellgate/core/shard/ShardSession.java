@@ -10,10 +10,10 @@ import java.util.List;
  */
 public interface ShardSession {
   /**
-   * Runs a batch in parallel, at most one request per shard, and returns the pages in request
-   * order. A statement puts the first page of all its shards in one batch: freshness is checked on
-   * every request without a continuation, and only the session's first batch can still move its
-   * cut.
+   * Runs a batch in parallel, and returns the pages in request order. A {@link Transaction} takes
+   * at most one request per shard. A statement puts the first page of all its shards in one batch:
+   * freshness is checked on every request without a continuation, and only the session's first
+   * batch can still move its cut.
    */
   void execute(List<ShardRequest> requests, Callback<List<Page>> callback);
 

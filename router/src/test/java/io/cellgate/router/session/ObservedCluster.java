@@ -110,15 +110,19 @@ final class ObservedCluster implements Cluster {
   }
 
   private final class ObservedSession implements Transaction {
-    private final Transaction session;
+    private final ShardSession session;
     private final Opening opening;
     private boolean isRecorded;
     private Callback<List<Page>> blockedBatch;
     private ReadListener readListener = (_, _, _) -> {};
 
     ObservedSession(ShardSession session, Opening opening) {
-      this.session = (Transaction) session;
+      this.session = session;
       this.opening = opening;
+    }
+
+    private Transaction getTransaction() {
+      return (Transaction) session;
     }
 
     @Override
@@ -131,28 +135,28 @@ final class ObservedCluster implements Cluster {
     @Override
     public void executeAndCommit(List<ShardRequest> requests, Callback<List<Page>> callback) {
       if (admitBatch(requests, callback)) {
-        session.executeAndCommit(requests, callback);
+        getTransaction().executeAndCommit(requests, callback);
       }
     }
 
     @Override
     public void commit(Callback<Long> callback) {
-      session.commit(callback);
+      getTransaction().commit(callback);
     }
 
     @Override
     public int createSavepoint() {
-      return session.createSavepoint();
+      return getTransaction().createSavepoint();
     }
 
     @Override
     public void rollbackTo(int savepoint) {
-      session.rollbackTo(savepoint);
+      getTransaction().rollbackTo(savepoint);
     }
 
     @Override
     public boolean isActive() {
-      return session.isActive();
+      return getTransaction().isActive();
     }
 
     @Override

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.error.ErrorCode;
+import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.Transaction;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.DdlStatement;
@@ -53,9 +54,10 @@ class ExecutionTest {
     assertThat(database.run("SELECT quantity, id FROM stock WHERE id IN (17, 18, 17, NULL, 9999)"))
         .hasSize(2);
     assertThat(getBatchSizes()).containsExactly(1, 3);
+    ShardRequest pointRead = cluster.getBatches().getFirst().getFirst();
     assertThat(cluster.getBatches().getLast())
-        .usingRecursiveFieldByFieldElementComparator()
-        .contains(cluster.getBatches().getFirst().getFirst());
+        .allSatisfy(request -> assertThat(request.program()).isEqualTo(pointRead.program()))
+        .anySatisfy(request -> assertThat(request.arguments()).isEqualTo(pointRead.arguments()));
 
     database.selectLimit = 1;
     assertThat(database.run("SELECT id FROM stock WHERE id IN (17, 18)")).hasSize(1);

@@ -79,7 +79,7 @@ public final class MemoryCluster implements Cluster {
 
   @Override
   public ShardSession openCut(long minPosition, long maxStalenessNanos) {
-    return new MemorySession(this, true);
+    return new MemoryCut(new MemorySession(this, true));
   }
 
   @Override
@@ -87,7 +87,7 @@ public final class MemoryCluster implements Cluster {
       long minPosition, long maxStalenessNanos, Callback<ShardSession> callback) {
     MemorySession session = new MemorySession(this, true);
     session.takeSnapshot();
-    executor.accept(() -> callback.onSuccess(session));
+    executor.accept(() -> callback.onSuccess(new MemoryCut(session)));
   }
 
   @Override
