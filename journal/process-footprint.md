@@ -72,4 +72,15 @@ threshold of 1, the last four of a 200 s run took 1.2 to 3.0 ms.
 
 On an idle 4-shard cluster with injected links, a replica used 41 ms of CPU per second in 220 wake-ups, a primary 49 ms without
 its compiler threads, and a router 73 ms. The wake-ups come from the primary's empty entry every 50 ms, its fsync, the reports that follow, and the
-timer of the injected link. This is not yet reduced.
+timer of the injected link. `replication-cpu.md` and `idle-cost.md` reduce this.
+
+## JVM options for a node that mostly sleeps
+
+Pairs of 2-shard clusters side by side, at about 300 reads/s and 100 writes/s per node, 3 to 4 minutes after their start.
+
+| Options | Event loop, µs per wake-up | Default in the same run | Verdict |
+|---|---|---|---|
+| Transparent huge pages | 110; 137 | 122; 153 | Kept. Private memory under load was 253 MiB against 251 |
+| Only the first compiler | 217 | 122 | I expected smaller code to win with cold caches. It does not |
+| Huge pages and less inlining | 147 | 137 with huge pages | Compiling took 4.8 s instead of 8.0 s per node, which the slower code uses up in 15 minutes |
+| That, and compiling four times earlier | 146 | 137 | No gain |

@@ -55,3 +55,18 @@ seed, and catches all five faults planted in the cache.
 At 8,000 reads/s on 8 shards, a router's live heap was 89, 160 and 232 MiB after 4, 8 and 12 minutes. It was bounded by the
 cache's size, but nearly all of it was superseded results for hot rows. A value of equal length is now replaced in place.
 That slowed the growth from 18 to 10 MiB a minute; the rest is rows read for the first time or changed in length.
+
+## One change window per router
+
+At 256 shards only 16% of shard reads hit. Each event loop had its own windows, saw 20 to 50 reads of a shard per second, and
+could refresh once in 16 reads, so its window was nearly always behind the cut. `ChangeIndex` now belongs to the router: a window
+is an immutable record, published after the table that it covers. Three smaller changes came with it:
+
+- A window reaches up to 200 ms beyond the site cut, and the table keeps only a key's last change, so a change that no reader could
+  see yet invalidated the result. Changes above the site cut now wait in a short list.
+- Reads prefer the first local replica, so that a refresh shares a packet with the miss that caused it. A refresh is then cheap
+  enough for once in 8 reads.
+- The one table has four times the buckets of each former one.
+
+With 32 loops per router and 1,560 reads/s per shard, the four together raised the hit rate from 29% to 53%, and cut the packets
+from routers to nodes by a third. I did not measure them apart.

@@ -37,9 +37,27 @@ shard went from about five fsyncs per entry to 500 per second in all.
 - Two scenario tests and one failover test relied on idle entries to lengthen the log. They now write. The bound on an
   idle copy's proof age went from 200 to 700 ms, which follows from the 500 ms interval; a second reader checked both.
 
-## What is left
+## Batches that commit themselves
 
-An idle node wakes about 60 times a second: 10 heartbeats, each twice with an injected link, 10 maintenance runs, 4
-keepalive ticks, 2 entries with their fsyncs, and acknowledgements on a primary. At 0.5% of a core there is room for
-about 25. Staleness under 200 ms needs the 10 heartbeats and their reports, so the goal needs one process to host many
-copies and share them. The design has one process per copy, and this was not tried.
+At 100 writes/s, a shard of the full-size cluster, the four relaxed copies each took 55 batches a second, and a distant one needed a
+second message to learn that a batch lacked only its own fsync. Its staleness was therefore two intervals plus half a round trip.
+
+Now such a follower's batch waits the 2 ms until the primary and its near follower have synced, and carries that notice. One
+interval of 32 ms gives the staleness that two of 16 ms gave. If the quorum does not sync within half an interval, the batch leaves
+anyway. Two 2-shard clusters side by side, at 1,560 reads/s and 98 writes/s per shard:
+
+| | Before | After |
+|---|---|---|
+| Replication packets per shard and second, without bare acknowledgements | 655 | 490 |
+| Wake-ups of the log writers, and of the event loops | 1,270, 2,280 | 890, 1,960 |
+| Cores per shard in those threads | 0.51 | 0.47 |
+| Single-shard write p50, token read p99, staleness p99 | 83.5, 8.3, 98 ms | 84.0, 9.2, 96 ms |
+
+Considered and not built:
+
+- `O_DSYNC` and `O_DIRECT`. A C program that appends 400 bytes every 15 ms slept 3 times per sync in all four modes, and took 258 µs
+  with `fdatasync` against 229 µs with both flags.
+- An fsync on the event loop saves two wake-ups per batch, but one stall of the disk would stop heartbeats and reads.
+- Rare batches for the replica that serves no reads. One token read that spills over to it would wait for 60 ms.
+
+`idle-cost.md` continues with the idle node.
