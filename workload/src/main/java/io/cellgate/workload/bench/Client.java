@@ -42,8 +42,12 @@ final class Client implements AutoCloseable {
   }
 
   private RequestExecutor connectToRouter(RouterAddress router) throws SQLException {
-    if (executor == null || !executor.getRouter().equals(router)) {
-      close();
+    if (executor != null && !executor.getRouter().equals(router)) {
+      // Closing a TLS connection to a silent router blocks until the socket's timeout.
+      Thread.startVirtualThread(executor.getSession()::close);
+      executor = null;
+    }
+    if (executor == null) {
       executor = RequestExecutor.connect(context, router);
     }
     return executor;

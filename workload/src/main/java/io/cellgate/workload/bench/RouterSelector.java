@@ -1,6 +1,7 @@
 package io.cellgate.workload.bench;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.workload.client.ConnectionFactory;
 import io.cellgate.workload.client.RouterAddress;
@@ -12,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -73,7 +75,7 @@ final class RouterSelector {
     while (true) {
       try (Connection connection =
           connectionFactory.open(router, Duration.ofSeconds(PING_TIMEOUT_SECONDS))) {
-        while (connection.isValid(PING_TIMEOUT_SECONDS)) {
+        while (pingRouter(router, connection)) {
           setReachable(router, true);
           Thread.sleep(PING_INTERVAL);
         }
@@ -82,6 +84,24 @@ final class RouterSelector {
       }
       setReachable(router, false);
       Thread.sleep(PING_INTERVAL);
+    }
+  }
+
+  /** Has its own timer, since the driver waits as long again when it closes a silent TLS socket. */
+  private boolean pingRouter(RouterAddress router, Connection connection) throws SQLException {
+    CompletableFuture<Boolean> finished = new CompletableFuture<>();
+    var _ =
+        finished
+            .completeOnTimeout(false, PING_TIMEOUT_SECONDS, SECONDS)
+            .thenAccept(inTime -> {
+              if (!inTime) {
+                setReachable(router, false);
+              }
+            });
+    try {
+      return connection.isValid(PING_TIMEOUT_SECONDS);
+    } finally {
+      finished.complete(true);
     }
   }
 
