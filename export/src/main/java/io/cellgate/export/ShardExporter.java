@@ -131,10 +131,7 @@ final class ShardExporter {
           nextKey == null || scannedBytes >= context.options().fileBytes()
               ? null
               : reader.requestPage(request.withContinuation(nextKey));
-      int pageRowCount = 0;
-      for (; output.rows().getRemaining() > 0; pageRowCount++) {
-        writer.writeRow(output.rows());
-      }
+      int pageRowCount = writer.writeRows(output.rows());
       rowCount += pageRowCount;
       context.rowCount().add(pageRowCount);
       context.scannedBytes().add(output.scannedBytes());

@@ -38,23 +38,31 @@ final class CsvRowWriter implements RowWriter {
   }
 
   @Override
-  public void writeRow(ByteReader rows) throws IOException {
-    for (int column = 0; column < kinds.length; column++) {
-      int length = TextRows.readLength(rows);
-      if (length != TextRows.NULL_LENGTH) {
-        writeValue(kinds[column], rows.getBuffer(), rows.skip(length), length);
+  public int writeRows(ByteReader rows) throws IOException {
+    int rowCount = 0;
+    for (; rows.getRemaining() > 0; rowCount++) {
+      writeRow(rows);
+      if (buffer.getSize() >= FLUSH_BYTES) {
+        flushBuffer();
       }
-      endField(column);
     }
-    if (buffer.getSize() >= FLUSH_BYTES) {
-      flushBuffer();
-    }
+    return rowCount;
   }
 
   @Override
   public void close() throws IOException {
     try (output) {
       flushBuffer();
+    }
+  }
+
+  private void writeRow(ByteReader rows) {
+    for (int column = 0; column < kinds.length; column++) {
+      int length = TextRows.readLength(rows);
+      if (length != TextRows.NULL_LENGTH) {
+        writeValue(kinds[column], rows.getBuffer(), rows.skip(length), length);
+      }
+      endField(column);
     }
   }
 

@@ -1,141 +1,88 @@
 package io.cellgate.export.format;
 
-import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.BINARY;
-import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.BOOLEAN;
-import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.DOUBLE;
-import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.FLOAT;
-import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.INT32;
-import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.INT64;
-
-import io.cellgate.core.codec.ByteReader;
 import io.cellgate.sql.schema.ColumnDefinition;
-import io.cellgate.sql.schema.TextRows;
 import io.cellgate.sql.type.SqlType;
-import io.cellgate.sql.type.Temporals;
-import io.cellgate.sql.type.TextFormat;
 import io.cellgate.sql.type.TypeKind;
-import java.math.BigDecimal;
-import java.time.LocalDate;
-import java.time.LocalDateTime;
-import java.time.ZoneOffset;
-import java.time.temporal.ChronoField;
-import org.apache.parquet.column.ColumnWriter;
-import org.apache.parquet.io.api.Binary;
-import org.apache.parquet.schema.LogicalTypeAnnotation;
+import java.io.IOException;
+import org.apache.parquet.bytes.BytesInput;
+import org.apache.parquet.bytes.HeapByteBufferAllocator;
+import org.apache.parquet.column.Encoding;
+import org.apache.parquet.column.page.PageWriter;
+import org.apache.parquet.column.statistics.Statistics;
+import org.apache.parquet.column.values.ValuesWriter;
+import org.apache.parquet.column.values.rle.RunLengthBitPackingHybridValuesWriter;
 import org.apache.parquet.schema.PrimitiveType;
-import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
-import org.apache.parquet.schema.Type.Repetition;
-import org.apache.parquet.schema.Types;
 import org.jspecify.annotations.Nullable;
 
-/** The Parquet type of a SQL column, and the conversion of its values from their text form. */
+/** Builds the data pages of one column. */
 final class ParquetColumn {
-  private static final int MAX_INT64_PRECISION = 18;
+  private final PrimitiveType type;
+  private final ValueEncoder encoder;
 
-  private final SqlType sqlType;
-  private final PrimitiveType parquetType;
-  private final int definitionLevel;
+  /** Null for a NOT NULL column, whose pages have no levels. */
+  private final @Nullable ValuesWriter definitionLevels;
+
+  private Statistics<?> statistics;
 
   ParquetColumn(ColumnDefinition column) {
-    sqlType = column.type();
-    definitionLevel = column.nullable() ? 1 : 0;
-    parquetType =
-        Types.primitive(
-                choosePrimitiveType(sqlType),
-                column.nullable() ? Repetition.OPTIONAL : Repetition.REQUIRED)
-            .as(chooseLogicalType(sqlType))
-            .named(column.name());
+    type = ParquetTypes.createType(column);
+    encoder = createEncoder(column.type(), type);
+    definitionLevels =
+        column.nullable()
+            ? new RunLengthBitPackingHybridValuesWriter(
+                1,
+                LibraryEncoder.INITIAL_BUFFER_BYTES,
+                LibraryEncoder.EXPECTED_PAGE_BYTES,
+                HeapByteBufferAllocator.getInstance())
+            : null;
+    statistics = Statistics.createStats(type);
   }
 
-  PrimitiveType getParquetType() {
-    return parquetType;
+  PrimitiveType getType() {
+    return type;
   }
 
-  /** Moves the next value of {@code rows} to {@code writer}. */
-  void writeValue(ByteReader rows, ColumnWriter writer) {
-    int length = TextRows.readLength(rows);
-    if (length == TextRows.NULL_LENGTH) {
-      writer.writeNull(0, 0);
-      return;
-    }
-    byte[] bytes = rows.getBuffer();
-    int offset = rows.skip(length);
-    switch (parquetType.getPrimitiveTypeName()) {
-      case BOOLEAN -> writer.write(bytes[offset] != 0, 0, definitionLevel);
-      case INT32 -> writer.write((int) toLong(bytes, offset, length), 0, definitionLevel);
-      case INT64 -> writer.write(toLong(bytes, offset, length), 0, definitionLevel);
-      case FLOAT ->
-          writer.write(
-              (float) TextFormat.parse(sqlType, bytes, offset, length), 0, definitionLevel);
-      case DOUBLE ->
-          writer.write(
-              (double) TextFormat.parse(sqlType, bytes, offset, length), 0, definitionLevel);
-      default -> writer.write(toBinary(bytes, offset, length), 0, definitionLevel);
-    }
-  }
-
-  private long toLong(byte[] bytes, int offset, int length) {
-    if (sqlType.getFamily().isNumber()) {
-      return parseUnscaled(bytes, offset, length);
-    }
-    return switch (TextFormat.parse(sqlType, bytes, offset, length)) {
-      case LocalDate date -> date.toEpochDay();
-      case LocalDateTime time ->
-          time.toEpochSecond(ZoneOffset.UTC) * Temporals.MICROS_PER_SECOND
-              + time.get(ChronoField.MICRO_OF_SECOND);
-      case Object duration -> Temporals.toMicros(duration);
-    };
-  }
-
-  private Binary toBinary(byte[] bytes, int offset, int length) {
-    if (sqlType.kind() == TypeKind.DECIMAL) {
-      BigDecimal decimal = (BigDecimal) TextFormat.parse(sqlType, bytes, offset, length);
-      return Binary.fromConstantByteArray(decimal.unscaledValue().toByteArray());
-    }
-    // "Reused" makes dictionaries and statistics copy the value instead of retaining the page.
-    return Binary.fromReusedByteArray(bytes, offset, length);
-  }
-
-  /**
-   * A stored decimal has exactly its column's scale. Overflow gives an unsigned BIGINT the bits
-   * that Parquet expects.
-   */
-  private static long parseUnscaled(byte[] bytes, int offset, int length) {
-    long value = 0;
-    for (int index = offset; index < offset + length; index++) {
-      if (bytes[index] >= '0') {
-        value = value * 10 + (bytes[index] - '0');
+  /** Moves the {@code rowCount} values of {@code batch} to the current page. */
+  void addBatch(byte[] rows, ValueBatch batch, int rowCount) {
+    if (definitionLevels != null) {
+      for (int row = 0; row < rowCount; row++) {
+        definitionLevels.writeInteger(batch.nulls[row] ? 0 : 1);
       }
+      statistics.incrementNumNulls(rowCount - batch.valueCount);
     }
-    return bytes[offset] == '-' ? -value : value;
+    if (batch.valueCount > 0) {
+      encoder.encodeValues(rows, batch, statistics);
+    }
+    batch.valueCount = 0;
   }
 
-  private static PrimitiveTypeName choosePrimitiveType(SqlType type) {
-    return switch (type.kind()) {
-      case BIT -> BOOLEAN;
-      case TINYINT, SMALLINT, MEDIUMINT, INT, DATE -> INT32;
-      case BIGINT, TIME, DATETIME, TIMESTAMP -> INT64;
-      case DECIMAL -> type.length() <= MAX_INT64_PRECISION ? INT64 : BINARY;
-      case FLOAT -> FLOAT;
-      case DOUBLE -> DOUBLE;
-      case NULL, CHAR, VARCHAR, TEXT, BINARY, VARBINARY, BLOB, JSON, ENUM -> BINARY;
-    };
+  /** Ends the current page, which has {@code rowCount} rows. */
+  void writePage(PageWriter output, int rowCount) throws IOException {
+    BytesInput levels = definitionLevels == null ? BytesInput.empty() : definitionLevels.getBytes();
+    output.writePage(
+        BytesInput.concat(levels, encoder.finishPage()),
+        rowCount,
+        rowCount,
+        statistics,
+        Encoding.RLE,
+        Encoding.RLE,
+        encoder.getEncoding());
+    if (definitionLevels != null) {
+      definitionLevels.reset();
+    }
+    encoder.startPage();
+    statistics = Statistics.createStats(type);
   }
 
-  /** TIME has no annotation, because its range of 838 hours either way is not a time of day. */
-  private static @Nullable LogicalTypeAnnotation chooseLogicalType(SqlType type) {
-    return switch (type.kind()) {
-      case TINYINT, SMALLINT, INT, BIGINT ->
-          LogicalTypeAnnotation.intType(type.getBitCount(), !type.unsigned());
-      case MEDIUMINT -> LogicalTypeAnnotation.intType(Integer.SIZE, !type.unsigned());
-      case DECIMAL -> LogicalTypeAnnotation.decimalType(type.scale(), type.length());
-      case DATE -> LogicalTypeAnnotation.dateType();
-      case DATETIME, TIMESTAMP ->
-          LogicalTypeAnnotation.timestampType(
-              type.kind() == TypeKind.TIMESTAMP, LogicalTypeAnnotation.TimeUnit.MICROS);
-      case CHAR, VARCHAR, TEXT, ENUM -> LogicalTypeAnnotation.stringType();
-      case JSON -> LogicalTypeAnnotation.jsonType();
-      case NULL, BIT, FLOAT, DOUBLE, TIME, BINARY, VARBINARY, BLOB -> null;
+  private static ValueEncoder createEncoder(SqlType sqlType, PrimitiveType parquetType) {
+    return switch (parquetType.getPrimitiveTypeName()) {
+      case INT32 -> new IntegerEncoder(sqlType, false);
+      case INT64 -> new IntegerEncoder(sqlType, true);
+      case BINARY ->
+          sqlType.kind() == TypeKind.DECIMAL
+              ? new ParsedValueEncoder(sqlType)
+              : new StringEncoder();
+      default -> new ParsedValueEncoder(sqlType);
     };
   }
 }

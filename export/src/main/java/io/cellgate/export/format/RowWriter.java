@@ -6,6 +6,6 @@ import java.io.IOException;
 
 /** Writes one file of an export. Closing it completes the file and closes its stream. */
 public interface RowWriter extends Closeable {
-  /** Consumes one {@link io.cellgate.sql.schema.TextRows} row of {@code rows}. */
-  void writeRow(ByteReader rows) throws IOException;
+  /** Consumes all {@link io.cellgate.sql.schema.TextRows} rows, and returns their number. */
+  int writeRows(ByteReader rows) throws IOException;
 }

@@ -9,6 +9,7 @@ import java.math.RoundingMode;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.util.Arrays;
 
 /** The form that values have in MySQL's text protocol, which is also how rows store them. */
@@ -88,22 +89,35 @@ public final class TextFormat {
         : parseDigits(buffer, offset, length);
   }
 
-  /** Parses YYYY-MM-DD[ hh:mm:ss[.f...]] by position. */
-  private static Object parseDateTime(byte[] buffer, int offset, int length) {
-    LocalDate date =
-        LocalDate.of(
-            (int) parseDigits(buffer, offset, 4),
-            (int) parseDigits(buffer, offset + 5, 2),
-            (int) parseDigits(buffer, offset + 8, 2));
-    if (length == 10) {
-      return date;
+  /** Parses YYYY-MM-DD by position. */
+  public static LocalDate parseDate(byte[] buffer, int offset) {
+    return LocalDate.of(
+        parseTwoDigits(buffer, offset) * 100 + parseTwoDigits(buffer, offset + 2),
+        parseTwoDigits(buffer, offset + 5),
+        parseTwoDigits(buffer, offset + 8));
+  }
+
+  /** Parses the time of YYYY-MM-DD hh:mm:ss[.f...] by position. */
+  public static long parseMicroOfDay(byte[] buffer, int offset, int length) {
+    long value =
+        parseTwoDigits(buffer, offset + 11) * 3600L
+            + parseTwoDigits(buffer, offset + 14) * 60L
+            + parseTwoDigits(buffer, offset + 17);
+    for (int index = 20; index < 26; index++) {
+      value = value * 10 + (index < length ? buffer[offset + index] - '0' : 0);
     }
-    int scale = Math.max(0, length - 20);
-    return date.atTime(
-        (int) parseDigits(buffer, offset + 11, 2),
-        (int) parseDigits(buffer, offset + 14, 2),
-        (int) parseDigits(buffer, offset + 17, 2),
-        (int) parseDigits(buffer, offset + 20, scale) * Math.powExact(10, 9 - scale));
+    return value;
+  }
+
+  private static Object parseDateTime(byte[] buffer, int offset, int length) {
+    LocalDate date = parseDate(buffer, offset);
+    return length == 10
+        ? date
+        : date.atTime(LocalTime.ofNanoOfDay(parseMicroOfDay(buffer, offset, length) * 1000));
+  }
+
+  private static int parseTwoDigits(byte[] buffer, int offset) {
+    return (buffer[offset] - '0') * 10 + buffer[offset + 1] - '0';
   }
 
   private static long parseDigits(byte[] buffer, int offset, int length) {

@@ -1,0 +1,73 @@
+package io.cellgate.export.format;
+
+import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.BINARY;
+import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.BOOLEAN;
+import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.DOUBLE;
+import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.FLOAT;
+import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.INT32;
+import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.INT64;
+
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.sql.schema.ColumnDefinition;
+import io.cellgate.sql.schema.TextRows;
+import io.cellgate.sql.type.SqlType;
+import io.cellgate.sql.type.Temporals;
+import io.cellgate.sql.type.TextFormat;
+import io.cellgate.sql.type.TypeKind;
+import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoField;
+import org.apache.parquet.column.ColumnWriter;
+import org.apache.parquet.io.api.Binary;
+import org.apache.parquet.schema.LogicalTypeAnnotation;
+import org.apache.parquet.schema.PrimitiveType;
+import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
+import org.apache.parquet.schema.Type.Repetition;
+import org.apache.parquet.schema.Types;
+import org.jspecify.annotations.Nullable;
+
+/** The Parquet type of each SQL type. */
+final class ParquetTypes {
+  private static final int MAX_INT64_PRECISION = 18;
+
+  private ParquetTypes() {}
+
+  static PrimitiveType createType(ColumnDefinition column) {
+    return Types.primitive(
+            choosePrimitiveType(column.type()),
+            column.nullable() ? Repetition.OPTIONAL : Repetition.REQUIRED)
+        .as(chooseLogicalType(column.type()))
+        .named(column.name());
+  }
+
+  private static PrimitiveTypeName choosePrimitiveType(SqlType type) {
+    return switch (type.kind()) {
+      case BIT -> BOOLEAN;
+      case TINYINT, SMALLINT, MEDIUMINT, INT, DATE -> INT32;
+      case BIGINT, TIME, DATETIME, TIMESTAMP -> INT64;
+      case DECIMAL -> type.length() <= MAX_INT64_PRECISION ? INT64 : BINARY;
+      case FLOAT -> FLOAT;
+      case DOUBLE -> DOUBLE;
+      case NULL, CHAR, VARCHAR, TEXT, BINARY, VARBINARY, BLOB, JSON, ENUM -> BINARY;
+    };
+  }
+
+  /** TIME has no annotation, because its range of 838 hours either way is not a time of day. */
+  private static @Nullable LogicalTypeAnnotation chooseLogicalType(SqlType type) {
+    return switch (type.kind()) {
+      case TINYINT, SMALLINT, INT, BIGINT ->
+          LogicalTypeAnnotation.intType(type.getBitCount(), !type.unsigned());
+      case MEDIUMINT -> LogicalTypeAnnotation.intType(Integer.SIZE, !type.unsigned());
+      case DECIMAL -> LogicalTypeAnnotation.decimalType(type.scale(), type.length());
+      case DATE -> LogicalTypeAnnotation.dateType();
+      case DATETIME, TIMESTAMP ->
+          LogicalTypeAnnotation.timestampType(
+              type.kind() == TypeKind.TIMESTAMP, LogicalTypeAnnotation.TimeUnit.MICROS);
+      case CHAR, VARCHAR, TEXT, ENUM -> LogicalTypeAnnotation.stringType();
+      case JSON -> LogicalTypeAnnotation.jsonType();
+      case NULL, BIT, FLOAT, DOUBLE, TIME, BINARY, VARBINARY, BLOB -> null;
+    };
+  }
+}
