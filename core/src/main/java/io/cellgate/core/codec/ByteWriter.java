@@ -126,7 +126,8 @@ public final class ByteWriter {
     return Arrays.copyOf(buffer, size);
   }
 
-  private void ensureCapacity(int length) {
+  /** Makes room for {@code length} more bytes. */
+  public void ensureCapacity(int length) {
     if (length > buffer.length - size) {
       // The margin keeps the few bytes after one large value from doubling its buffer.
       int capacity = Math.addExact(Math.addExact(size, length), length / 64);

@@ -13,6 +13,7 @@ import io.cellgate.sql.schema.StoredRow;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.ValueBudget;
 import io.cellgate.sql.type.Values;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,8 @@ public record ExportProgram(
     implements ShardProgram {
   private static final Object[] NO_PARAMETERS = {};
 
+  private record ColumnRange(int first, int last) {}
+
   /** A decoded page. */
   public record Output(ByteReader rows, int scannedBytes) {
     public static Output decode(byte[] output) {
@@ -43,7 +46,8 @@ public record ExportProgram(
   public byte @Nullable [] execute(
       ShardView view, byte[] arguments, byte @Nullable [] continuation, ByteWriter output) {
     int pageBytes = new ByteReader(arguments).readVarInt();
-    int[] outputColumns = columns.stream().mapToInt(Integer::intValue).toArray();
+    ColumnRange[] ranges = mergeAdjacentColumns();
+    output.ensureCapacity(pageBytes);
     StoredRow row = new StoredRow(table);
     BooleanSupplier hasProducedTooMuch = ValueBudget.getPageEndTest();
     int scannedBytes = 0;
@@ -57,8 +61,8 @@ public record ExportProgram(
         scannedBytes += rowBytes.length;
         row.reset(rowBytes);
         if (filter == null || Values.isTrue(filter.evaluate(row, NO_PARAMETERS))) {
-          for (int column : outputColumns) {
-            row.copyValue(column, output);
+          for (ColumnRange range : ranges) {
+            row.copyValues(range.first(), range.last(), output);
           }
         }
         hasRow = cursor.advance();
@@ -66,6 +70,15 @@ public record ExportProgram(
       output.writeInt(scannedBytes);
       return hasRow ? cursor.getKey() : null;
     }
+  }
+
+  private ColumnRange[] mergeAdjacentColumns() {
+    List<ColumnRange> ranges = new ArrayList<>();
+    for (int column : columns) {
+      boolean isAdjacent = !ranges.isEmpty() && ranges.getLast().last() == column - 1;
+      ranges.add(new ColumnRange(isAdjacent ? ranges.removeLast().first() : column, column));
+    }
+    return ranges.toArray(ColumnRange[]::new);
   }
 
   /** Returns the keys that a scan from {@code continuation} visits. */

@@ -54,23 +54,31 @@ public final class StoredRow implements Row {
 
   /** Appends a column to a {@link TextRows} row without decoding it. */
   public void copyValue(int column, ByteWriter writer) {
-    if (locateColumn(column)) {
-      int length = offsets[column + 1] - offsets[column];
+    copyValues(column, column, writer);
+  }
+
+  /** Appends the columns from {@code first} to {@code last}, inclusive, in one copy. */
+  public void copyValues(int first, int last, ByteWriter writer) {
+    int absentColumn = locateColumn(last) ? last + 1 : Math.max(first, locatedCount);
+    if (first < absentColumn) {
+      int length = offsets[absentColumn] - offsets[first];
       ValueBudget.chargeBytes(length);
-      writer.writeRaw(bytes, offsets[column], length);
-    } else {
+      writer.writeRaw(bytes, offsets[first], length);
+    }
+    for (int column = absentColumn; column <= last; column++) {
       TextRows.writeValue(writer, columns.get(column).type(), columns.get(column).absentValue());
     }
   }
 
   /** Returns false if the row ends before {@code column}. */
   private boolean locateColumn(int column) {
-    while (locatedCount <= column && offsets[locatedCount] < bytes.length) {
-      ByteReader reader = createReader(locatedCount);
-      TextRows.skipValue(reader);
-      offsets[++locatedCount] = reader.getOffset();
+    int count = locatedCount;
+    for (int offset = offsets[count]; count <= column && offset < bytes.length; ) {
+      offset = TextRows.findValueEnd(bytes, offset);
+      offsets[++count] = offset;
     }
-    return column < locatedCount;
+    locatedCount = count;
+    return column < count;
   }
 
   private ByteReader createReader(int column) {

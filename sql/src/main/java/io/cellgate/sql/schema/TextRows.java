@@ -56,6 +56,17 @@ public final class TextRows {
     reader.skip(Math.max(0, readLength(reader)));
   }
 
+  /** Returns the offset after the value that starts at {@code offset}. */
+  static int findValueEnd(byte[] row, int offset) {
+    int first = row[offset] & 0xFF;
+    if (first <= NULL_MARKER) {
+      return offset + 1 + (first == NULL_MARKER ? 0 : first);
+    }
+    ByteReader reader = new ByteReader(row, offset, row.length - offset);
+    skipValue(reader);
+    return reader.getOffset();
+  }
+
   /** Reads the prefix of a value, and returns how many bytes follow or {@link #NULL_LENGTH}. */
   public static int readLength(ByteReader reader) {
     int first = reader.readByte();
