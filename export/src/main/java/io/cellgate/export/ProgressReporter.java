@@ -2,8 +2,10 @@ package io.cellgate.export;
 
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.IntStream;
 
 /** Prints how far one process has come. Fractions are of the tables' size on disk. */
 final class ProgressReporter {
@@ -12,7 +14,7 @@ final class ProgressReporter {
   private final ShardExporter.Context context;
   private final List<ShardExporter> exporters;
   private final PrintWriter output;
-  private final long initialBytes;
+  private final long[] initialBytes;
   private final long startNanoTime;
 
   ProgressReporter(
@@ -25,7 +27,9 @@ final class ProgressReporter {
   }
 
   void printProgress() {
-    double fraction = 1 - (double) estimateRemainingBytes() / Math.max(1, initialBytes);
+    long[] remainingBytes = estimateRemainingBytes();
+    double fraction =
+        1 - (double) Arrays.stream(remainingBytes).sum() / Math.max(1, Arrays.stream(initialBytes).sum());
     printLine(
         fraction <= 0
             ? "0%"
@@ -33,7 +37,23 @@ final class ProgressReporter {
                 Locale.ROOT,
                 "%d%%, %s left",
                 (int) (100 * fraction),
-                formatSeconds(getElapsedSeconds() * (1 - fraction) / fraction)));
+                formatSeconds(
+                    estimateRemainingSeconds(initialBytes, remainingBytes, getElapsedSeconds()))));
+  }
+
+  /**
+   * Shards are read in parallel, so the last one to finish at its own rate decides. A shard that
+   * has not advanced is assumed to have the fastest one's rate.
+   */
+  static double estimateRemainingSeconds(
+      long[] initialBytes, long[] remainingBytes, double elapsedSeconds) {
+    long[] readBytes = new long[initialBytes.length];
+    Arrays.setAll(readBytes, shard -> initialBytes[shard] - remainingBytes[shard]);
+    long maxReadBytes = Arrays.stream(readBytes).reduce(1, Math::max);
+    return IntStream.range(0, readBytes.length)
+        .mapToDouble(shard ->
+            elapsedSeconds * remainingBytes[shard] / (readBytes[shard] > 0 ? readBytes[shard] : maxReadBytes))
+        .reduce(0, Math::max);
   }
 
   void printSummary() {
@@ -52,8 +72,8 @@ final class ProgressReporter {
     output.flush();
   }
 
-  private long estimateRemainingBytes() {
-    return exporters.parallelStream().mapToLong(ShardExporter::estimateRemainingBytes).sum();
+  private long[] estimateRemainingBytes() {
+    return exporters.parallelStream().mapToLong(ShardExporter::estimateRemainingBytes).toArray();
   }
 
   private double getElapsedSeconds() {
