@@ -50,7 +50,7 @@ class ParquetEncodingTest {
             SqlType.ofDateTime(6),
             "TIMESTAMP '1000-01-01' + to_microseconds((h % 284000000000000000)::BIGINT)"),
         new Case(SqlType.STRING, "repeat(chr((33 + h % 300)::INT), (h % 7)::INT)"),
-        new Case(SqlType.STRING, "'prefix' || h || repeat('x', if(h % 50 = 0, 300, 0))"));
+        new Case(SqlType.STRING, "'a common prefix' || h || repeat('x', if(h % 50 = 0, 300, 0))"));
   }
 
   @ParameterizedTest
