@@ -10,8 +10,9 @@ import shutil
 import subprocess
 import tempfile
 import time
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
+from typing import NamedTuple
 
 CELLGATE = str(Path(__file__).resolve().parent.parent / "bin" / "cellgate")
 BATCH_ROW_COUNT = 1000
@@ -23,6 +24,11 @@ SCHEMA = """CREATE TABLE app.orders (
   status ENUM('placed','paid','shipped','refunded') NOT NULL,
   created_at DATETIME(6) NOT NULL, shipped_at DATETIME, payment_reference CHAR(32) NOT NULL,
   address VARCHAR(200) NOT NULL, PRIMARY KEY (buyer_id, order_id))"""
+
+
+class Progress(NamedTuple):
+    megabytes: float
+    cpu_seconds: float
 
 
 def run_sql(options: argparse.Namespace, sql: str) -> None:
@@ -57,7 +63,7 @@ def insert_orders(options: argparse.Namespace, first_order_id: int) -> None:
     run_sql(options, ";\n".join(statements))
 
 
-def get_node_cpu_seconds(pids: list[int]) -> float:
+def get_cpu_seconds(pids: list[int]) -> float:
     fields = [Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split() for pid in pids]
     return sum(int(process[11]) + int(process[12]) for process in fields) / 100
 
@@ -67,10 +73,20 @@ def get_worker_cpu_seconds() -> float:
     return usage.ru_utime + usage.ru_stime
 
 
+def run_worker(command: list[str]) -> list[Progress]:
+    """Returns the worker's progress at each of its reports, which are 5 s apart and at its end."""
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as worker:
+        return [
+            Progress(float(match[1].replace(",", "")), get_cpu_seconds([worker.pid]))
+            for line in worker.stdout or []
+            if (match := re.search(r"([\d,.]+) MB read", line))
+        ]
+
+
 def measure_export(options: argparse.Namespace, pids: list[int]) -> None:
-    idle_start = get_node_cpu_seconds(pids)
+    idle_start = get_cpu_seconds(pids)
     time.sleep(IDLE_SECONDS)
-    node_start = get_node_cpu_seconds(pids)
+    node_start = get_cpu_seconds(pids)
     idle_cores = (node_start - idle_start) / IDLE_SECONDS
     output_directory = Path(tempfile.mkdtemp(dir=options.data_dir.parent))
     worker_start, start_time = get_worker_cpu_seconds(), time.monotonic()
@@ -78,28 +94,28 @@ def measure_export(options: argparse.Namespace, pids: list[int]) -> None:
     command += [f"--database={options.database}", f"--tables={options.tables}"]
     command += [f"--format={options.format}", "--rate=unlimited"]
     command += [f"--worker-count={options.worker_count}"]
-    workers = [
-        subprocess.Popen(
-            (["taskset", "-c", str(index)] if options.one_core_each else [])
-            + [*command, f"--worker-index={index}"],
-            stdout=subprocess.PIPE,
-            text=True,
-        )
+    commands = [
+        (["taskset", "-c", str(index)] if options.one_core_each else [])
+        + [*command, f"--worker-index={index}"]
         for index in range(options.worker_count)
     ]
-    output = "".join(worker.communicate()[0] for worker in workers)
+    with ThreadPoolExecutor(options.worker_count) as pool:
+        reports = list(pool.map(run_worker, commands))
     seconds = time.monotonic() - start_time
     worker_cpu = get_worker_cpu_seconds() - worker_start
-    node_cpu = get_node_cpu_seconds(pids) - node_start - idle_cores * seconds
+    node_cpu = get_cpu_seconds(pids) - node_start - idle_cores * seconds
     manifest = json.loads((output_directory / "manifest.json").read_text())
     shutil.rmtree(output_directory)
-    totals = re.findall(r"([\d,.]+) MB read .*100%, took", output)
-    megabytes = sum(float(total.replace(",", "")) for total in totals)
+    megabytes = sum(progress[-1].megabytes for progress in reports)
+    warm_megabytes = megabytes - sum(progress[0].megabytes for progress in reports)
+    warm_worker_cpu = sum(progress[-1].cpu_seconds - progress[0].cpu_seconds for progress in reports)
+    warm_cpu = warm_worker_cpu + node_cpu * warm_megabytes / megabytes
     file_bytes = sum(file["byte_count"] for table in manifest["tables"] for file in table["files"])
     print(
         f"{megabytes:.0f} MB to {file_bytes / 1e6:.0f} MB in {seconds:.1f} s ="
         f" {megabytes / seconds:.0f} MB/s; CPU: nodes {node_cpu:.1f} s, workers {worker_cpu:.1f} s ="
-        f" {megabytes / (node_cpu + worker_cpu):.0f} MB/s per core",
+        f" {megabytes / (node_cpu + worker_cpu):.0f} MB/s per core"
+        + (f", {warm_megabytes / warm_cpu:.0f} after the first 5 s" if warm_megabytes else ""),
         flush=True,
     )
 
