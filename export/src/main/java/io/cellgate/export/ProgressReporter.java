@@ -29,7 +29,9 @@ final class ProgressReporter {
   void printProgress() {
     long[] remainingBytes = estimateRemainingBytes();
     double fraction =
-        1 - (double) Arrays.stream(remainingBytes).sum() / Math.max(1, Arrays.stream(initialBytes).sum());
+        1
+            - (double) Arrays.stream(remainingBytes).sum()
+                / Math.max(1, Arrays.stream(initialBytes).sum());
     printLine(
         fraction <= 0
             ? "0%"
@@ -52,7 +54,9 @@ final class ProgressReporter {
     long maxReadBytes = Arrays.stream(readBytes).reduce(1, Math::max);
     return IntStream.range(0, readBytes.length)
         .mapToDouble(shard ->
-            elapsedSeconds * remainingBytes[shard] / (readBytes[shard] > 0 ? readBytes[shard] : maxReadBytes))
+            elapsedSeconds
+                * remainingBytes[shard]
+                / (readBytes[shard] > 0 ? readBytes[shard] : maxReadBytes))
         .reduce(0, Math::max);
   }
 

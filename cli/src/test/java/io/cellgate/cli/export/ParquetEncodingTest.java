@@ -29,7 +29,9 @@ class ParquetEncodingTest {
   private static final int ROWS_PER_CALL = 5_003;
   private static final int ROW_GROUP_BYTES = 48 << 10;
 
-  /** @param expression a DuckDB expression of {@code h}, a uniformly distributed UBIGINT */
+  /**
+   * @param expression a DuckDB expression of {@code h}, a uniformly distributed UBIGINT
+   */
   record Case(SqlType type, String expression) {}
 
   static Stream<Case> createCases() {
@@ -42,8 +44,12 @@ class ParquetEncodingTest {
         new Case(SqlType.ofInteger(TypeKind.INT, true), "(h >> 32)::UINTEGER"),
         new Case(SqlType.ofInteger(TypeKind.INT, false), "((h >> 32)::BIGINT - 2147483648)::INT"),
         new Case(SqlType.ofInteger(TypeKind.TINYINT, false), "((h % 256)::INT - 128)::TINYINT"),
-        new Case(SqlType.of(TypeKind.DECIMAL, 18, 2), "(((h >> 12)::HUGEINT - 2e15::HUGEINT) * 0.01)::DECIMAL(18,2)"),
-        new Case(SqlType.of(TypeKind.DECIMAL, 30, 2), "((h::HUGEINT - 9e18::HUGEINT) * 0.01)::DECIMAL(30,2)"),
+        new Case(
+            SqlType.of(TypeKind.DECIMAL, 18, 2),
+            "(((h >> 12)::HUGEINT - 2e15::HUGEINT) * 0.01)::DECIMAL(18,2)"),
+        new Case(
+            SqlType.of(TypeKind.DECIMAL, 30, 2),
+            "((h::HUGEINT - 9e18::HUGEINT) * 0.01)::DECIMAL(30,2)"),
         new Case(SqlType.DOUBLE, "h / 7 - 1e18"),
         new Case(SqlType.DATE, "DATE '1000-01-01' + (h % 3287000)::INT"),
         new Case(
@@ -90,7 +96,8 @@ class ParquetEncodingTest {
             FileFormat.PARQUET.createWriter(Files.newOutputStream(file), columns, ROW_GROUP_BYTES);
         Statement statement = duckDb.createStatement();
         ResultSet result =
-            statement.executeQuery("SELECT COLUMNS(*)::VARCHAR FROM expected ORDER BY expected.id")) {
+            statement.executeQuery(
+                "SELECT COLUMNS(*)::VARCHAR FROM expected ORDER BY expected.id")) {
       for (int start = 0; start < ROW_COUNT; start += ROWS_PER_CALL) {
         ByteWriter rows = new ByteWriter();
         int rowCount = 0;
