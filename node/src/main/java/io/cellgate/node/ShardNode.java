@@ -11,6 +11,7 @@ import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.shard.ShardProgram;
 import io.cellgate.core.topology.NodeSpec;
 import io.cellgate.core.topology.Topology;
+import io.cellgate.node.primary.PrimaryQueue;
 import io.cellgate.node.primary.PrimaryTerm;
 import io.cellgate.node.read.FrozenCuts;
 import io.cellgate.node.read.FrozenReads;
@@ -53,6 +54,7 @@ public final class ShardNode {
   private final EngineWriter engineWriter;
   private final CopyReporter reporter;
   private final RequestMemory requestMemory;
+  private final PrimaryQueue primaryQueue;
   private final CoalescedTimer maintenanceTimer;
   private @Nullable PrimaryTerm primary;
 
@@ -92,6 +94,7 @@ public final class ShardNode {
             context, frozenCuts, reads, engine, topology.getCopies(spec.shard()), network);
     this.engineWriter = new EngineWriter(context, engine, transfer, frozenCuts::getEvictionLimit);
     this.reporter = new CopyReporter(context, () -> !draining && reads.isReadable());
+    this.primaryQueue = new PrimaryQueue(loop);
     this.requestMemory = new RequestMemory(limits.historyBytes());
     network.listen(Service.SHARD, RequestHandler::new);
     network.listen(Service.TRACKING, reporter::accept);
@@ -307,21 +310,27 @@ public final class ShardNode {
             state.recordCommit(committed.commitId(), committed.commitPosition());
         case Request.InDoubt _ ->
             call.fail(ClusterError.INTERNAL, "InDoubt is a request to a router, not to a node");
-        case Request.ForPrimary request -> {
-          if (primary == null) {
-            call.reply(new Reply.Unavailable(false));
-          } else {
-            primary.handle(call, request);
-          }
-        }
+        case Request.ForPrimary request ->
+            primaryQueue.submit(() -> handleAsPrimary(call, request));
+      }
+    }
+
+    private void handleAsPrimary(Call call, Request.ForPrimary request) {
+      if (primary == null) {
+        call.reply(new Reply.Unavailable(false));
+      } else {
+        primary.handle(call, request);
       }
     }
 
     @Override
     public void onClose() {
-      if (primary != null) {
-        primary.onConnectionClosed(connection);
-      }
+      // Behind the connection's queued requests, whose transactions it must end too.
+      primaryQueue.submit(() -> {
+        if (primary != null) {
+          primary.onConnectionClosed(connection);
+        }
+      });
     }
 
     @Override
