@@ -33,7 +33,7 @@ the `Anomaly` that reports a breach. "Not checked" means not by `verify`.
 | 26 | A transaction that is logged as several entries is atomic, also across a failover | architecture.md | One append in 400 has rows of 0.2 to 1.3 MB. These also cause evictions off the event loop | `PARTIAL_COMMIT`, `FRACTURED_READ`, `LOST_WRITE` |
 | 27 | A plain `INSERT` over several shards that fails with 1062 has no effect, and one that succeeds replaces nothing | sql.md | Most first writes to a group are such inserts, and race for its lists | `ABORTED_WRITE`, `LOST_WRITE` |
 | 28 | A commit that is read before its RESOLVE is whole, and at its commit position | consistency.md | Token reads follow a quarter of the writes at once, and `lag-router` delays RESOLVE | `FRACTURED_READ`, `OLDER_THAN_TOKEN` |
-| 29 | A cached result passes a replica's checks, whichever event loop fetched the changes | architecture.md | Prepared point reads of busy lists, on many connections | `STALE_REPLICA_READ`, `NON_REPEATABLE_READ` |
+| 29 | A cached result passes a replica's checks, whichever event loop fetched the changes | architecture.md | Point reads and key lists of busy rows, on many connections. A key list mixes hits with misses | `STALE_REPLICA_READ`, `NON_REPEATABLE_READ`, `FRACTURED_READ` |
 | 30 | An export is one fresh cut, and outlives every original holder of it if the losses come one at a time | export.md | Exports run through all faults, and are checked as one read of every list | `CLUSTER_FAILURE`, `FRACTURED_READ` |
 | 31 | A long snapshot keeps the schema of its cut | sql-schema.md | It never gets 1412, though its index is replaced every 30 s | `UNDOCUMENTED_ERROR` |
 
