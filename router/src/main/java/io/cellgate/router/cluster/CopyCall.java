@@ -46,6 +46,7 @@ final class CopyCall {
   private final Function<Request.Pin, Request> createRequest;
   private final int excludedMask;
   private @Nullable Listener listener;
+  private Listener lateListener = (_, _) -> {};
 
   /** The copies that were sent the request and have not answered, or that refused it. */
   private int triedMask;
@@ -86,6 +87,12 @@ final class CopyCall {
    */
   void startAtFixedCut() {
     isCutFixed = true;
+    start();
+  }
+
+  /** Starts a call whose request leaves state on each copy that it reaches, even after the end. */
+  void startWithLateListener(Listener newLateListener) {
+    lateListener = newLateListener;
     start();
   }
 
@@ -158,6 +165,7 @@ final class CopyCall {
   private void onReply(Reply reply, int copyIndex) {
     outstandingCount--;
     if (!isPending()) {
+      lateListener.onReply(reply, copyIndex);
       return;
     }
     if (reply instanceof Reply.Unavailable) {

@@ -82,15 +82,23 @@ final class FrozenCut {
                         FreezeTerms.DEFAULT_DISK_BUDGET_BYTES),
                     false),
             (reply, copyIndex) -> {
-              if (reply instanceof Reply.Reached) {
-                copyIndexesByShard.computeIfAbsent(shard, _ -> new ArrayList<>()).add(copyIndex);
-                if (released) {
-                  release();
-                }
-              }
+              recordHolder(shard, reply, copyIndex);
               listener.onReply(reply, copyIndex);
             })
-        .start();
+        .startWithLateListener((reply, copyIndex) -> recordHolder(shard, reply, copyIndex));
+  }
+
+  /** The loser of a hedged request holds the cut too, and must get its release. */
+  private void recordHolder(int shard, Reply reply, int copyIndex) {
+    if (reply instanceof Reply.Reached) {
+      List<Integer> copyIndexes = copyIndexesByShard.computeIfAbsent(shard, _ -> new ArrayList<>());
+      if (!copyIndexes.contains(copyIndex)) {
+        copyIndexes.add(copyIndex);
+      }
+      if (released) {
+        release();
+      }
+    }
   }
 
   private void read(ShardRequest request, List<Integer> copyIndexes, CopyCall.Listener callback) {

@@ -160,6 +160,21 @@ final class ReplicaScenarioTest extends Scenario {
     assertThat(countSeenWrites(snapshot)).containsExactly(1, 1);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void frozenCutIsReleasedOnTheCopyThatLostAHedge(int slowCopyIndex) {
+    Cancellable pause = getCopy(0, slowCopyIndex).pause();
+    for (int count = 0; count < 8; count++) {
+      start("b", planRead(Mode.LONG_SNAPSHOT, X));
+    }
+    runForMillis(300);
+    pause.cancel();
+    simulation.waitForSessions();
+    runForMillis(1000);
+
+    assertThat(cluster.getNodes()).allMatch(copy -> copy.findStatus().frozenCuts().isEmpty());
+  }
+
   @Test
   void frozenCutOfADeadRouterExpires() {
     start(
