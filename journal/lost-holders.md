@@ -47,6 +47,23 @@ would need a full copy at the start of each export. It still serves no export, a
 | Simulator with offers disabled | Seed 3 fails (`Liveness`) |
 | Planted fault `copy-skips-key` | Seed 23 fails (`ExportCut`) |
 | Two holders of a 258 MB cut killed, 80 ms round trip | Both replacements complete after 32 s, which is the rate limit. An export from the received copy alone had the SHA-256 of one taken before |
+| Seed 180 again, 30 minutes at 80 ms, at 9a9e5f3 | Passed: 120 faults, 92 exports, 87 cuts received. But the faults ran about 30 s later, and the run ended one fault into the three that had lost the cut |
+| Those three faults by hand: 4 shards, 80 ms, site c down at the start, then b wiped, then the holder in a damaged | Before the change: "the frozen cut of shard 3 is gone". After it: c, b and a each received the cut in turn, and the export was exact |
+
+The cost to foreground traffic was measured on one 8-core virtual machine, with one shard at 40 ms and 8,000 reads/s. One node of site b was down, so
+the receiver also served that site's reads. Three cuts of 518 MB were copied in 63 to 64 s each, alternating with periods without a copy.
+
+| Point read p99 over 50 s, ms | First | Second | Third |
+|---|---|---|---|
+| No copy | 3.36 | 2.04 | 2.64 |
+| Copying | 2.70 | 1.63 | 1.66 |
+
+No request was refused. Why the copying periods were faster is not known; the figures show only that no cost is visible on a machine with idle cores.
 
 `copy-skips-key` first survived 300 seeds. The chunk size was derived from the memory limit, and a simulated shard fitted into one chunk.
 It is now a limit of its own, which most seeds set to 16 bytes.
+
+## A leak found in review
+
+A router hedges a snapshot's freeze like any read, and recorded only the copy that answered first. The other kept the cut for its 30 s lease, which
+delayed its eviction and counted toward its 64 cuts. Late answers are now recorded too. Test: `frozenCutIsReleasedOnTheCopyThatLostAHedge`.
