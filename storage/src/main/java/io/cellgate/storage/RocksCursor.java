@@ -71,6 +71,12 @@ final class RocksCursor implements Cursor {
     return iterator.value();
   }
 
+  @Override
+  public int copyValue(byte[] target) {
+    requireEntry();
+    return iterator.value(target);
+  }
+
   private void requireEntry() {
     if (!started || finished) {
       throw new IllegalStateException("The cursor is not on an entry");

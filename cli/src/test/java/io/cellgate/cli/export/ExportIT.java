@@ -133,6 +133,20 @@ class ExportIT {
   }
 
   @Test
+  void keepsRowsOfDifferentLengthsAndColumnCountsApart() throws Exception {
+    executeSql(
+        "CREATE TABLE t (owner INT, id INT, body MEDIUMTEXT, PRIMARY KEY (owner, id))",
+        "INSERT INTO t VALUES (1, 1, 'a'), (1, 3, REPEAT('c', 70000)), (1, 5, 'e')",
+        "ALTER TABLE t ADD COLUMN added INT NOT NULL DEFAULT 7",
+        "INSERT INTO t VALUES (1, 2, 'b', 8), (1, 4, REPEAT('d', 2000000), 9)");
+
+    try (ExportFiles files = exportFiles("--tables", "t", "--rate", "unlimited")) {
+      assertThat(files.queryRows("SELECT id, body[-1], length(body), added FROM t ORDER BY id"))
+          .containsExactly("1 a 1 7", "2 b 1 8", "3 c 70000 7", "4 d 2000000 9", "5 e 1 7");
+    }
+  }
+
+  @Test
   void namesTheCauseOfBadInputAndLeavesNothingBehind() throws Exception {
     executeSql("CREATE TABLE t (id INT PRIMARY KEY)");
     Path output = directory.resolve("export");

@@ -9,6 +9,13 @@ public interface Cursor extends AutoCloseable {
 
   byte[] getValue();
 
+  /** Copies as much of the value as fits into {@code target}, and returns its whole length. */
+  default int copyValue(byte[] target) {
+    byte[] value = getValue();
+    System.arraycopy(value, 0, target, 0, Math.min(value.length, target.length));
+    return value.length;
+  }
+
   @Override
   void close();
 }

@@ -29,6 +29,7 @@ public record ExportProgram(
     TableDefinition table, List<Integer> columns, @Nullable BoundExpression filter)
     implements ShardProgram {
   private static final Object[] NO_PARAMETERS = {};
+  private static final int INITIAL_ROW_BUFFER_BYTES = 4 << 10;
 
   private record ColumnRange(int first, int last) {}
 
@@ -50,6 +51,7 @@ public record ExportProgram(
     output.ensureCapacity(pageBytes);
     StoredRow row = new StoredRow(table);
     BooleanSupplier hasProducedTooMuch = ValueBudget.getPageEndTest();
+    byte[] rowBuffer = new byte[INITIAL_ROW_BUFFER_BYTES];
     int scannedBytes = 0;
     try (Cursor cursor = view.scan(getRemainingRange(continuation), false)) {
       boolean hasRow = cursor.advance();
@@ -57,9 +59,13 @@ public record ExportProgram(
       while (hasRow
           && Math.max(scannedBytes, output.getSize()) < pageBytes
           && !hasProducedTooMuch.getAsBoolean()) {
-        byte[] rowBytes = cursor.getValue();
-        scannedBytes += rowBytes.length;
-        row.reset(rowBytes);
+        int length = cursor.copyValue(rowBuffer);
+        if (length > rowBuffer.length) {
+          rowBuffer = new byte[length];
+          cursor.copyValue(rowBuffer);
+        }
+        scannedBytes += length;
+        row.reset(rowBuffer, length);
         if (filter == null || Values.isTrue(filter.evaluate(row, NO_PARAMETERS))) {
           for (ColumnRange range : ranges) {
             row.copyValues(range.first(), range.last(), output);

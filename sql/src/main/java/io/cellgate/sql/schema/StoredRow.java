@@ -19,6 +19,7 @@ public final class StoredRow implements Row {
 
   private int locatedCount;
   private byte[] bytes = NO_ROW;
+  private int rowLength;
 
   public StoredRow(TableDefinition table) {
     columns = table.columns();
@@ -28,10 +29,16 @@ public final class StoredRow implements Row {
 
   /** Makes this a view of {@code rowBytes}, and returns it. */
   public StoredRow reset(byte[] rowBytes) {
+    return reset(rowBytes, rowBytes.length);
+  }
+
+  /** Makes this a view of the first {@code length} bytes of {@code rowBytes}, and returns it. */
+  public StoredRow reset(byte[] rowBytes, int length) {
     if (rowBytes[0] != RowFormat.VERSION) {
       throw ClusterError.INTERNAL.toException("Unknown row format " + rowBytes[0]);
     }
     bytes = rowBytes;
+    rowLength = length;
     locatedCount = 0;
     return this;
   }
@@ -73,7 +80,7 @@ public final class StoredRow implements Row {
   /** Returns false if the row ends before {@code column}. */
   private boolean locateColumn(int column) {
     int count = locatedCount;
-    for (int offset = offsets[count]; count <= column && offset < bytes.length; ) {
+    for (int offset = offsets[count]; count <= column && offset < rowLength; ) {
       offset = TextRows.findValueEnd(bytes, offset);
       offsets[++count] = offset;
     }
@@ -82,6 +89,6 @@ public final class StoredRow implements Row {
   }
 
   private ByteReader createReader(int column) {
-    return new ByteReader(bytes, offsets[column], bytes.length - offsets[column]);
+    return new ByteReader(bytes, offsets[column], rowLength - offsets[column]);
   }
 }
