@@ -24,6 +24,16 @@ public interface Transaction extends ShardSession {
    */
   void executeAndCommit(List<ShardRequest> requests, Callback<List<Page>> callback);
 
+  /**
+   * Like {@link #executeAndCommit} for requests that have one page and seldom conflict, but returns
+   * only {@link #getPosition}. A transaction's first batch on several shards then takes one request
+   * per shard. Outputs are not available, since a lost reply could not be recovered.
+   */
+  default void executeAndCommitWithoutOutput(List<ShardRequest> requests, Callback<Long> callback) {
+    executeAndCommit(
+        requests, Callback.of(_ -> callback.onSuccess(getPosition()), callback::onFailure));
+  }
+
   /** Returns false once the transaction has committed, was closed or was rolled back. */
   boolean isActive();
 }

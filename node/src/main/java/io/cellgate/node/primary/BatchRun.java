@@ -10,7 +10,6 @@ import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.node.service.Call;
 import io.cellgate.node.service.NodeContext;
 import io.cellgate.node.state.Suspension;
-import io.cellgate.replication.ReplicatedLog;
 import io.cellgate.storage.Version;
 import io.cellgate.storage.VersionChain;
 import io.cellgate.storage.VersionStore;
@@ -108,8 +107,7 @@ final class BatchRun {
 
   /** Returns true if the snapshot moved and the program must run again. */
   private boolean runAtSnapshot() {
-    // The next primary starts above this bound, and this one appends above its clock.
-    if (snapshot > context.log().getCommitted().position() + ReplicatedLog.LEASE_NANOS) {
+    if (!term.getCommits().canServeSnapshot(snapshot)) {
       context.log().requestEntry();
       pollForQuorum();
       return false;

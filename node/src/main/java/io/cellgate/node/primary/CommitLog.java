@@ -12,6 +12,7 @@ import io.cellgate.node.state.Intent;
 import io.cellgate.node.state.IntentIndex;
 import io.cellgate.node.state.ShardState;
 import io.cellgate.replication.LogEntry;
+import io.cellgate.replication.ReplicatedLog;
 import io.cellgate.storage.Write;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Reply.Outcome;
@@ -81,6 +82,11 @@ final class CommitLog {
 
   long getUnappliedBytes() {
     return unappliedBytes;
+  }
+
+  /** The next primary starts above this bound, and this one appends above its clock. */
+  boolean canServeSnapshot(long snapshot) {
+    return snapshot <= context.log().getCommitted().position() + ReplicatedLog.LEASE_NANOS;
   }
 
   boolean hasRecord(TransactionId id) {

@@ -50,6 +50,8 @@ public final class PrimaryTerm {
   public void handle(Call call, Request.ForPrimary request) {
     switch (request) {
       case Request.Execute execute -> executeBatch(call, execute);
+      case Request.ExecuteAndPrepare prepare ->
+          new DirectPrepare(context, commits, locks).handle(call, prepare);
       case Request.Commit commit -> commit(call, commit);
       case Request.Resolve resolve -> commits.resolve(resolve.commitId(), resolve.commitPosition());
       case Request.Inquire inquire -> commits.inquire(call, inquire);

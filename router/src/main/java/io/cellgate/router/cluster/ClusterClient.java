@@ -40,6 +40,7 @@ public final class ClusterClient implements Cluster {
   private final List<ShardLinks> shards;
   private final RetryBudget retryBudget = new RetryBudget();
   private final SlowCallDetector slowCalls;
+  private final DirectCommits directCommits;
   private final ReadCache readCache;
   private final ClientMetrics metrics;
 
@@ -52,6 +53,7 @@ public final class ClusterClient implements Cluster {
             .mapToObj(shard -> new ShardLinks(shard, monitor, loop, network, this::onNotification))
             .toList();
     this.readCache = new ReadCache(this, results);
+    this.directCommits = new DirectCommits(this, loop.nanoTime());
     this.slowCalls = new SlowCallDetector(loop);
     this.metrics = ClientMetrics.register(monitor.getCounters());
     // Calls to the old primary then move to its successor without the connection's timeout.
@@ -183,6 +185,10 @@ public final class ClusterClient implements Cluster {
 
   EventLoop getLoop() {
     return loop;
+  }
+
+  DirectCommits getDirectCommits() {
+    return directCommits;
   }
 
   ReadCache getReadCache() {

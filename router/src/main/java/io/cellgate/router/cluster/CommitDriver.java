@@ -8,6 +8,7 @@ import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.transport.protocol.CommitTally;
 import io.cellgate.transport.protocol.NodeLink;
 import io.cellgate.transport.protocol.Reply;
@@ -60,6 +61,18 @@ final class CommitDriver {
           participant.shard,
           requireNonNull(participant.link),
           new Request.Commit(owner, commitId, participant.firstDiscardedBatch, shards));
+    }
+    timer = client.getLoop().schedule(CHECK_INTERVAL_NANOS, this::inquire);
+  }
+
+  /** Sends each of {@code requests} to the link with the same index, to be run and prepared. */
+  void executeAndPrepare(long snapshot, List<ShardRequest> requests, List<NodeLink> primaries) {
+    for (int index = 0; index < requests.size(); index++) {
+      ShardRequest work = requests.get(index);
+      callShard(
+          work.shard(),
+          primaries.get(index),
+          new Request.ExecuteAndPrepare(commitId, snapshot, shards, work));
     }
     timer = client.getLoop().schedule(CHECK_INTERVAL_NANOS, this::inquire);
   }

@@ -79,6 +79,32 @@ final class PrimaryTransaction implements Transaction {
   }
 
   @Override
+  public void executeAndCommitWithoutOutput(List<ShardRequest> requests, Callback<Long> callback) {
+    Runnable runInTwoSteps =
+        () -> Transaction.super.executeAndCommitWithoutOutput(requests, callback);
+    Callback<Outcome> onOutcome =
+        Callback.of(
+            outcome -> {
+              close();
+              position = outcome.position();
+              callback.onSuccess(position);
+            },
+            error -> {
+              if (error.hasCode(ClusterError.OUTCOME_UNKNOWN)) {
+                abortTransaction(error);
+                callback.onFailure(client.recordFailure(error));
+              } else {
+                runInTwoSteps.run();
+              }
+            });
+    if (!active
+        || nextBatch > 0
+        || !client.getDirectCommits().tryStart(requests, minPosition, onOutcome)) {
+      runInTwoSteps.run();
+    }
+  }
+
+  @Override
   public int createSavepoint() {
     return nextBatch;
   }

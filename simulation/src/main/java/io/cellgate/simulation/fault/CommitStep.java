@@ -30,6 +30,7 @@ public enum CommitStep {
     return switch (frame.body()) {
       case Request.Execute execute -> execute.commitId() == null ? EXECUTE : EXECUTE_AND_COMMIT;
       case Request.Commit commit -> commit.participants().size() == 1 ? COMMIT : PREPARE;
+      case Request.ExecuteAndPrepare _ -> PREPARE;
       case Reply.Outcome _ -> OUTCOME;
       case Request.Inquire _ -> INQUIRE;
       case Request.Resolve _ -> RESOLVE;

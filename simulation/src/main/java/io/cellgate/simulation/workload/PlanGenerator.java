@@ -42,6 +42,7 @@ public final class PlanGenerator {
         List.of(
             this::drawTransfer,
             this::drawIncrement,
+            this::drawWriteWithoutOutput,
             this::drawInteractiveTransaction,
             this::drawLockOnlyParticipant,
             this::drawGuardedWrite,
@@ -75,6 +76,19 @@ public final class PlanGenerator {
 
   private SessionPlan drawIncrement() {
     return createTransaction(Mode.AUTOCOMMIT, Statement.create(Kind.APPEND, drawRows(1)));
+  }
+
+  private SessionPlan drawWriteWithoutOutput() {
+    Statement statement = Statement.create(Kind.APPEND, drawRows(random.nextInt(2, 5)));
+    switch (random.nextInt(8)) {
+      case 0 -> addOperation(statement, new Operation(Kind.FAIL, 0, 0));
+      case 1 -> addOperation(statement, new Operation(Kind.GUARD, GUARDED_KEY));
+      case 2 -> {
+        return createTransaction(Mode.AUTOCOMMIT_WITHOUT_OUTPUT, drawRead(), statement);
+      }
+      default -> {}
+    }
+    return createTransaction(Mode.AUTOCOMMIT_WITHOUT_OUTPUT, statement);
   }
 
   private SessionPlan drawInteractiveTransaction() {

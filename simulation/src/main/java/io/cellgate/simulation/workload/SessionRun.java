@@ -56,7 +56,7 @@ final class SessionRun {
               plan.token(),
               plan.limitNanos(),
               createCallback(this::handleOpened, this::finishSession));
-      case AUTOCOMMIT, COMMIT, ROLLBACK ->
+      case AUTOCOMMIT, AUTOCOMMIT_WITHOUT_OUTPUT, COMMIT, ROLLBACK ->
           handleOpened(cluster.beginTransaction(plan.token(), plan.limitNanos()));
     }
   }
@@ -95,6 +95,14 @@ final class SessionRun {
     }
     StatementRun run = new StatementRun(record, statement, nextWriteId, scheduler.getTime());
     nextWriteId = run.getNextWriteId();
+    if (plan.mode() == Mode.AUTOCOMMIT_WITHOUT_OUTPUT
+        && statementIndex == plan.statements().size()) {
+      record.outcome = Outcome.UNKNOWN;
+      getTransaction()
+          .executeAndCommitWithoutOutput(
+              run.getRequests(), createCallback(this::handleCommitted, this::finishSession));
+      return;
+    }
     int savepoint = plan.mode().isTransaction() ? getTransaction().createSavepoint() : 0;
     sendBatch(statement, run, savepoint);
   }

@@ -39,6 +39,38 @@ final class CommitScenarioTest extends Scenario {
     assertThat(countCommittedWrites(X, Y)).containsOnly(expectedWriteCount);
   }
 
+  @Test
+  void writeWithoutOutputTakesTwoRoundTrips() {
+    SessionRecord write = run("c", planWriteWithoutOutput(X, Y));
+
+    assertThat(write.getOutcome()).isEqualTo(Outcome.COMMITTED);
+    assertThat(getDurationMillis(write)).isLessThan(3 * 40);
+    assertThat(countCommittedWrites(X, Y)).containsExactly(1, 1);
+  }
+
+  @Test
+  void writeWithoutOutputWaitsForALockWithNothingInDoubt() {
+    start(
+        "a",
+        SessionPlan.create(
+            Mode.COMMIT,
+            Statement.create(Kind.APPEND, X),
+            Statement.create(Kind.GET, X).withDelay(SECONDS.toNanos(1))));
+    runForMillis(100);
+    SessionRecord write = start("c", planWriteWithoutOutput(X, Y));
+    runForMillis(400);
+    assertThat(write.isFinished()).isFalse();
+    assertThat(getCopy(1, 0).findStatus().inDoubt()).isEmpty();
+    simulation.waitForSessions();
+
+    assertThat(write.getOutcome()).isEqualTo(Outcome.COMMITTED);
+    assertThat(countCommittedWrites(X, Y)).containsExactly(2, 1);
+  }
+
+  private static SessionPlan planWriteWithoutOutput(Row... rows) {
+    return SessionPlan.create(Mode.AUTOCOMMIT_WITHOUT_OUTPUT, Statement.create(Kind.APPEND, rows));
+  }
+
   /** CockroachDB advisory 104309. */
   @Test
   void recordMissingOnALaggingCopyIsNotAnAbort() {

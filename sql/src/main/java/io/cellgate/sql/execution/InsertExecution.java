@@ -6,6 +6,7 @@ import io.cellgate.sql.catalog.RowIdColumn;
 import io.cellgate.sql.plan.EncodedProgram;
 import io.cellgate.sql.plan.Operation;
 import io.cellgate.sql.program.InsertProgram;
+import io.cellgate.sql.program.WriteResult;
 import io.cellgate.sql.schema.RowFormat;
 import io.cellgate.sql.schema.ShardHash;
 import io.cellgate.sql.schema.TableDefinition;
@@ -33,6 +34,7 @@ final class InsertExecution extends WriteExecution {
   private Phase phase = Phase.EVALUATE_ROWS;
   private List<@Nullable Object[]> rows = List.of();
   private long nextId;
+  private @Nullable WriteResult resultOfSuccess;
 
   InsertExecution(
       Operation.Insert insert, ExecutionContext context, Callback<StatementResult> callback) {
@@ -72,11 +74,21 @@ final class InsertExecution extends WriteExecution {
         allocateIds();
       }
       case ADD_REQUESTS -> {
-        groupRowsByShard().forEach(this::addRequests);
+        Map<Integer, List<InsertProgram.NewRow>> rowsByShard = groupRowsByShard();
+        rowsByShard.forEach(this::addRequests);
+        if (context.commit() && rowsByShard.size() > 1) {
+          resultOfSuccess =
+              insert.program().predictResult(rowsByShard.values().stream().flatMap(List::stream));
+        }
         return true;
       }
     }
     return false;
+  }
+
+  @Override
+  @Nullable WriteResult findResultOfSuccess() {
+    return resultOfSuccess;
   }
 
   private void advancePastExplicitIds() {

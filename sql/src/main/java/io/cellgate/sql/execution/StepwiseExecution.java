@@ -78,6 +78,13 @@ abstract class StepwiseExecution implements Execution {
             }));
   }
 
+  /** Commits with {@code requests}, which have one page each, and then completes. */
+  final void commitWithResult(List<ShardRequest> requests, StatementResult statementResult) {
+    context
+        .getTransaction()
+        .executeAndCommitWithoutOutput(requests, awaitResult(_ -> result = statementResult));
+  }
+
   final boolean isCommitted() {
     return committed;
   }

@@ -34,6 +34,11 @@ abstract class WriteExecution extends StepwiseExecution {
   /** Returns true once it has added all requests, and otherwise starts an operation. */
   abstract boolean prepareRequests();
 
+  /** Returns the statement's result if all its requests succeed, or null if only they can tell. */
+  @Nullable WriteResult findResultOfSuccess() {
+    return null;
+  }
+
   final void addRequest(int shard, EncodedProgram program, byte[] arguments) {
     memory.addBytes(arguments.length);
     requestsByShard
@@ -74,7 +79,13 @@ abstract class WriteExecution extends StepwiseExecution {
     List<ShardRequest> batch = new ArrayList<>(requestsByShard.size());
     requestsByShard.values().forEach(requests -> batch.add(requests.removeFirst()));
     requestsByShard.values().removeIf(Deque::isEmpty);
-    sendBatch(batch, requestsByShard.isEmpty(), pages -> addPages(batch, pages));
+    WriteResult knownResult =
+        context.commit() && requestsByShard.isEmpty() ? findResultOfSuccess() : null;
+    if (knownResult == null) {
+      sendBatch(batch, requestsByShard.isEmpty(), pages -> addPages(batch, pages));
+    } else {
+      commitWithResult(batch, StatementResult.ofWrite(knownResult));
+    }
   }
 
   private void addPages(List<ShardRequest> batch, List<Page> pages) {

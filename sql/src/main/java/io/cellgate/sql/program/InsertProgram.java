@@ -11,6 +11,7 @@ import io.cellgate.sql.schema.StoredRow;
 import io.cellgate.sql.type.Row;
 import io.cellgate.sql.type.Values;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,8 +73,19 @@ public record InsertProgram(GuardedTable table, Mode mode, @Nullable RowUpdate u
       }
     }
     writer.insertRow(row, newRow.rowBytes);
-    long explicitId = newRow.generatedId == 0 ? readId(row) : 0;
+    return createResult(newRow, rowCount);
+  }
+
+  private WriteResult createResult(NewRow newRow, int rowCount) {
+    long explicitId = newRow.generatedId == 0 ? readId(readRow(newRow.rowBytes)) : 0;
     return new WriteResult(rowCount, rowCount, newRow.generatedId, explicitId);
+  }
+
+  /** Returns the output for {@code rows} if no call fails, or null if stored rows can change it. */
+  public @Nullable WriteResult predictResult(Stream<NewRow> rows) {
+    return mode == Mode.INSERT && update == null
+        ? rows.map(row -> createResult(row, 1)).reduce(WriteResult.NONE, WriteResult::add)
+        : null;
   }
 
   /** Another router can store an explicit value that lies in this router's reserved range. */

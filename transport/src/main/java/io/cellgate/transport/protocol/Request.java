@@ -41,6 +41,12 @@ public sealed interface Request extends Message {
               TransactionId.readFrom(reader),
               reader.readVarInt(),
               reader.readList(ByteReader::readVarInt));
+      case ExecuteAndPrepare.TAG ->
+          new ExecuteAndPrepare(
+              TransactionId.readFrom(reader),
+              reader.readLong(),
+              reader.readList(ByteReader::readVarInt),
+              ShardRequest.readFrom(reader));
       case Rollback.TAG -> new Rollback(TransactionId.readFrom(reader));
       case Resolve.TAG -> new Resolve(TransactionId.readFrom(reader), reader.readLong());
       case Inquire.TAG -> new Inquire(TransactionId.readFrom(reader), reader.readBoolean());
@@ -358,6 +364,25 @@ public sealed interface Request extends Message {
       writer
           .writeVarInt(firstDiscardedBatch)
           .writeList(participants, (shard, output) -> output.writeVarInt(shard));
+    }
+  }
+
+  /**
+   * Runs the only batch of a cross-shard transaction, and logs a PREPARE, or a fence if the batch
+   * fails or would have to wait. Idempotent, and answered like {@link Commit}.
+   */
+  record ExecuteAndPrepare(
+      TransactionId commitId, long snapshot, List<Integer> participants, ShardRequest work)
+      implements ForPrimary {
+    static final int TAG = 43;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      commitId.writeTo(writer.writeByte(TAG));
+      writer
+          .writeLong(snapshot)
+          .writeList(participants, (shard, output) -> output.writeVarInt(shard));
+      work.writeTo(writer);
     }
   }
 
