@@ -40,6 +40,13 @@ public final class ShardNode {
   private static final long MAX_MAINTENANCE_INTERVAL_NANOS = MILLISECONDS.toNanos(150);
   private static final long APPLY_SLICE_NANOS = MILLISECONDS.toNanos(2);
   private static final int MAX_ENTRIES_PER_SLICE = 1024;
+
+  /**
+   * Maintenance runs in a row that must find the apply behind. A large transaction puts every copy
+   * behind for a moment, and a transfer would only roll back the open transactions.
+   */
+  private static final int MAX_LAGGING_RUNS = 10;
+
   private static final long NOT_ELECTED = Long.MAX_VALUE;
 
   private final Topology topology;
@@ -64,7 +71,7 @@ public final class ShardNode {
   private boolean applyScheduled;
   private long applyDelayNanos;
   private boolean draining;
-  private boolean applyLagging;
+  private int laggingRunCount;
 
   public ShardNode(
       Topology topology,
@@ -234,8 +241,8 @@ public final class ShardNode {
       scheduleApply();
     }
     // A primary acknowledges a write only after applying it, so a slow applier gives up the role.
-    applyLagging = isApplyLagging();
-    log.setDraining(draining || applyLagging);
+    laggingRunCount = isApplyBehind() ? Math.min(laggingRunCount + 1, MAX_LAGGING_RUNS) : 0;
+    log.setDraining(draining || isApplyLagging());
     if (primary != null) {
       primary.runMaintenance(reporter.getResolvedEverywhere());
     }
@@ -245,6 +252,10 @@ public final class ShardNode {
   }
 
   private boolean isApplyLagging() {
+    return laggingRunCount == MAX_LAGGING_RUNS;
+  }
+
+  private boolean isApplyBehind() {
     long nextIndex = state.getApplied().index() + 1;
     return !transfer.isInstalling()
         && nextIndex <= log.getCommitted().index()
@@ -274,7 +285,7 @@ public final class ShardNode {
 
     @Override
     public boolean prepareTransfer() {
-      return primary == null || applyLagging || primary.prepareTransfer();
+      return primary == null || isApplyLagging() || primary.prepareTransfer();
     }
 
     @Override
