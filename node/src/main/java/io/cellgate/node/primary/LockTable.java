@@ -11,14 +11,17 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** Exclusive key locks, granted in arrival order. They last for one primary term. */
 final class LockTable {
+  static final int MAX_RELEASES_PER_STEP = 4096;
+
   /** The holder of a set of locks: an open transaction, and later its PREPARE. */
   static final class Owner {
     final TransactionId id;
-    final List<byte[]> keys = new ArrayList<>();
+    List<byte[]> keys = new ArrayList<>();
     long keyBytes;
 
     /** The connection to the owner's router, or null once the owner can wait for nothing more. */
@@ -45,6 +48,11 @@ final class LockTable {
   }
 
   private final Map<ByteKey, Lock> locks = new HashMap<>();
+  private final Executor nextStepExecutor;
+
+  LockTable(Executor nextStepExecutor) {
+    this.nextStepExecutor = nextStepExecutor;
+  }
 
   /** Returns whether {@code owner} now holds the lock on {@code key}. */
   boolean tryAcquire(byte[] key, Owner owner) {
@@ -71,12 +79,22 @@ final class LockTable {
     return lock == null ? null : lock.holder;
   }
 
+  /** Releases the locks of {@code owner}. Beyond the first few thousand, later tasks do so. */
   void releaseAll(Owner owner) {
-    for (byte[] key : owner.keys) {
+    List<byte[]> keys = owner.keys;
+    owner.keys = new ArrayList<>();
+    owner.keyBytes = 0;
+    releaseFrom(keys, 0);
+  }
+
+  private void releaseFrom(List<byte[]> keys, int startIndex) {
+    int endIndex = Math.min(keys.size(), startIndex + MAX_RELEASES_PER_STEP);
+    for (byte[] key : keys.subList(startIndex, endIndex)) {
       locks.computeIfPresent(new ByteKey(key), (_, lock) -> passToNextWaiter(key, lock));
     }
-    owner.keys.clear();
-    owner.keyBytes = 0;
+    if (endIndex < keys.size()) {
+      nextStepExecutor.execute(() -> releaseFrom(keys, endIndex));
+    }
   }
 
   int getCount() {

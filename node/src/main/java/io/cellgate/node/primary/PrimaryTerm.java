@@ -32,7 +32,7 @@ public final class PrimaryTerm {
   private static final long LARGE_RESULT_WINDOW_NANOS = SECONDS.toNanos(5);
 
   private final NodeContext context;
-  private final LockTable locks = new LockTable();
+  private final LockTable locks;
   private final CommitLog commits;
   private final InDoubtRecovery recovery;
   private final TransferGate transferGate;
@@ -42,6 +42,7 @@ public final class PrimaryTerm {
   public PrimaryTerm(NodeContext context, Topology topology, Network network) {
     this.context = context;
     this.largeResultExpiryNanoTime = context.loop().nanoTime();
+    this.locks = new LockTable(context.loop()::executeAfterIo);
     this.commits = new CommitLog(context, locks);
     this.recovery = new InDoubtRecovery(context, topology, network, commits);
     this.transferGate = new TransferGate(context);

@@ -17,7 +17,8 @@ class OpenTransactionTest {
 
   @Test
   void lockedKeysCountAsMemory() {
-    assertThat(new LockTable().tryAcquire(new byte[KEY_BYTES], transaction.owner)).isTrue();
+    assertThat(new LockTable(Runnable::run).tryAcquire(new byte[KEY_BYTES], transaction.owner))
+        .isTrue();
     assertThat(transaction.getMemoryBytes()).isGreaterThan(KEY_BYTES);
   }
 
