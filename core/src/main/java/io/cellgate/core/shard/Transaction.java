@@ -25,13 +25,15 @@ public interface Transaction extends ShardSession {
   void executeAndCommit(List<ShardRequest> requests, Callback<List<Page>> callback);
 
   /**
-   * Like {@link #executeAndCommit} for requests that have one page and seldom conflict, but returns
-   * only {@link #getPosition}. A transaction's first batch on several shards then takes one request
-   * per shard. Outputs are not available, since a lost reply could not be recovered.
+   * Tries to run a whole cross-shard transaction and commit it, with one request per shard and no
+   * wait for a lock. Each of {@code requests} has one page, and a shard's run in order. Outputs are
+   * not returned, since a lost reply could not be recovered.
+   *
+   * @param callback gets false if nothing has changed, so that the caller must send batches; it
+   *     fails only if the outcome is unknown
    */
-  default void executeAndCommitWithoutOutput(List<ShardRequest> requests, Callback<Long> callback) {
-    executeAndCommit(
-        requests, Callback.of(_ -> callback.onSuccess(getPosition()), callback::onFailure));
+  default void tryCommitDirectly(List<ShardRequest> requests, Callback<Boolean> callback) {
+    callback.onSuccess(false);
   }
 
   /** Returns false once the transaction has committed, was closed or was rolled back. */

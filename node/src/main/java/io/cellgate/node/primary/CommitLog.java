@@ -56,6 +56,7 @@ final class CommitLog {
   private long lastSequence;
   private long unappliedBytes;
   private long appendedHorizon;
+  private boolean deposed;
 
   /** Starts a term whose first entry is applied, and takes back the locks of all PREPAREs. */
   CommitLog(NodeContext context, LockTable locks) {
@@ -231,7 +232,12 @@ final class CommitLog {
     }
   }
 
+  boolean isDeposed() {
+    return deposed;
+  }
+
   void onDeposed() {
+    deposed = true;
     while (!continuations.isEmpty()) {
       continuations.remove().onDeposed().run();
     }

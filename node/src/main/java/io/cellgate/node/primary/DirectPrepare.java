@@ -10,7 +10,7 @@ import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.TransactionId;
 
 /**
- * Runs a transaction's only program on this shard and logs its PREPARE, in one task. It never
+ * One ExecuteAndPrepare request, which runs a page per task and then logs its PREPARE. It never
  * waits: the other participants may be prepared already, and a PREPARE holds back every site's cut
  * and passes on no deadlock probe. On any obstacle it logs a fence, and the router starts again
  * with an ordinary Execute. See journal/commit-protocol.md.
@@ -19,27 +19,40 @@ final class DirectPrepare {
   private final NodeContext context;
   private final CommitLog commits;
   private final LockTable locks;
+  private final Call call;
+  private final Request.ExecuteAndPrepare request;
+  private final OpenTransaction transaction;
 
-  DirectPrepare(NodeContext context, CommitLog commits, LockTable locks) {
+  DirectPrepare(
+      NodeContext context, PrimaryTerm term, Call call, Request.ExecuteAndPrepare request) {
     this.context = context;
-    this.commits = commits;
-    this.locks = locks;
+    this.commits = term.getCommits();
+    this.locks = term.getLocks();
+    this.call = call;
+    this.request = request;
+    this.transaction =
+        new OpenTransaction(
+            call.connection(),
+            request.commitId(),
+            request.snapshot(),
+            context.log().getCommitted().position());
   }
 
-  void handle(Call call, Request.ExecuteAndPrepare request) {
+  void runPagesFrom(int pageIndex) {
     TransactionId id = request.commitId();
-    OpenTransaction transaction =
-        new OpenTransaction(
-            call.connection(), id, request.snapshot(), context.log().getCommitted().position());
-    if (!commits.hasRecord(id) && tryExecute(transaction, request.work())) {
-      commits.commit(call, transaction, id, request.participants(), new byte[0]);
-    } else {
+    if (commits.isDeposed()) {
+      call.reply(new Reply.Unavailable(false));
+    } else if (commits.hasRecord(id) || !tryExecute(request.works().get(pageIndex))) {
       locks.releaseAll(transaction.owner);
       commits.inquire(call, new Request.Inquire(id, true));
+    } else if (pageIndex + 1 < request.works().size()) {
+      context.loop().executeAfterIo(() -> runPagesFrom(pageIndex + 1));
+    } else {
+      commits.commit(call, transaction, id, request.participants(), new byte[0]);
     }
   }
 
-  private boolean tryExecute(OpenTransaction transaction, ShardRequest work) {
+  private boolean tryExecute(ShardRequest work) {
     long snapshot = transaction.snapshot;
     if (!commits.canServeSnapshot(snapshot)
         || snapshot < context.state().getVersions().getFloorPosition()) {

@@ -52,7 +52,7 @@ public final class PrimaryTerm {
     switch (request) {
       case Request.Execute execute -> executeBatch(call, execute);
       case Request.ExecuteAndPrepare prepare ->
-          new DirectPrepare(context, commits, locks).handle(call, prepare);
+          new DirectPrepare(context, this, call, prepare).runPagesFrom(0);
       case Request.Commit commit -> commit(call, commit);
       case Request.Resolve resolve -> commits.resolve(resolve.commitId(), resolve.commitPosition());
       case Request.Inquire inquire -> commits.inquire(call, inquire);

@@ -65,15 +65,14 @@ final class CommitDriver {
     timer = client.getLoop().schedule(CHECK_INTERVAL_NANOS, this::inquire);
   }
 
-  /** Sends each of {@code requests} to the link with the same index, to be run and prepared. */
-  void executeAndPrepare(long snapshot, List<ShardRequest> requests, List<NodeLink> primaries) {
-    for (int index = 0; index < requests.size(); index++) {
-      ShardRequest work = requests.get(index);
-      callShard(
-          work.shard(),
-          primaries.get(index),
-          new Request.ExecuteAndPrepare(commitId, snapshot, shards, work));
-    }
+  /** Has each shard's primary run its requests and prepare. Both maps have a key for each shard. */
+  void executeAndPrepare(
+      long snapshot, Map<Integer, List<ShardRequest>> requests, Map<Integer, NodeLink> primaries) {
+    requests.forEach((shard, works) ->
+        callShard(
+            shard,
+            requireNonNull(primaries.get(shard)),
+            new Request.ExecuteAndPrepare(commitId, snapshot, shards, works)));
     timer = client.getLoop().schedule(CHECK_INTERVAL_NANOS, this::inquire);
   }
 

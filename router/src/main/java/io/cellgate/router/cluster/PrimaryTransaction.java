@@ -79,28 +79,26 @@ final class PrimaryTransaction implements Transaction {
   }
 
   @Override
-  public void executeAndCommitWithoutOutput(List<ShardRequest> requests, Callback<Long> callback) {
-    Runnable runInTwoSteps =
-        () -> Transaction.super.executeAndCommitWithoutOutput(requests, callback);
+  public void tryCommitDirectly(List<ShardRequest> requests, Callback<Boolean> callback) {
     Callback<Outcome> onOutcome =
         Callback.of(
             outcome -> {
               close();
               position = outcome.position();
-              callback.onSuccess(position);
+              callback.onSuccess(true);
             },
             error -> {
               if (error.hasCode(ClusterError.OUTCOME_UNKNOWN)) {
                 abortTransaction(error);
                 callback.onFailure(client.recordFailure(error));
               } else {
-                runInTwoSteps.run();
+                callback.onSuccess(false);
               }
             });
     if (!active
         || nextBatch > 0
         || !client.getDirectCommits().tryStart(requests, minPosition, onOutcome)) {
-      runInTwoSteps.run();
+      callback.onSuccess(false);
     }
   }
 

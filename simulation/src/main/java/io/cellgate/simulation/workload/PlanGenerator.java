@@ -42,7 +42,7 @@ public final class PlanGenerator {
         List.of(
             this::drawTransfer,
             this::drawIncrement,
-            this::drawWriteWithoutOutput,
+            this::drawDirectWrite,
             this::drawInteractiveTransaction,
             this::drawLockOnlyParticipant,
             this::drawGuardedWrite,
@@ -78,17 +78,18 @@ public final class PlanGenerator {
     return createTransaction(Mode.AUTOCOMMIT, Statement.create(Kind.APPEND, drawRows(1)));
   }
 
-  private SessionPlan drawWriteWithoutOutput() {
-    Statement statement = Statement.create(Kind.APPEND, drawRows(random.nextInt(2, 5)));
+  private SessionPlan drawDirectWrite() {
+    Kind kind = random.nextBoolean() ? Kind.APPEND : Kind.GET_AND_APPEND;
+    Statement statement = Statement.create(kind, drawRows(random.nextInt(2, 5)));
     switch (random.nextInt(8)) {
       case 0 -> addOperation(statement, new Operation(Kind.FAIL, 0, 0));
       case 1 -> addOperation(statement, new Operation(Kind.GUARD, GUARDED_KEY));
       case 2 -> {
-        return createTransaction(Mode.AUTOCOMMIT_WITHOUT_OUTPUT, drawRead(), statement);
+        return createTransaction(Mode.DIRECT_AUTOCOMMIT, drawRead(), statement);
       }
       default -> {}
     }
-    return createTransaction(Mode.AUTOCOMMIT_WITHOUT_OUTPUT, statement);
+    return createTransaction(Mode.DIRECT_AUTOCOMMIT, statement);
   }
 
   private SessionPlan drawInteractiveTransaction() {

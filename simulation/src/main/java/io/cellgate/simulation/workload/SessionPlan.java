@@ -16,8 +16,8 @@ public record SessionPlan(Mode mode, List<Statement> statements, long token, lon
     LONG_SNAPSHOT,
     /** A transaction whose last statement also commits. */
     AUTOCOMMIT,
-    /** The same, but that statement has one page per shard and returns no rows. */
-    AUTOCOMMIT_WITHOUT_OUTPUT,
+    /** The same, but it first tries to commit that statement directly. */
+    DIRECT_AUTOCOMMIT,
     COMMIT,
     ROLLBACK;
 

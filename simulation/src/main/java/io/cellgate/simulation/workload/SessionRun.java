@@ -56,7 +56,7 @@ final class SessionRun {
               plan.token(),
               plan.limitNanos(),
               createCallback(this::handleOpened, this::finishSession));
-      case AUTOCOMMIT, AUTOCOMMIT_WITHOUT_OUTPUT, COMMIT, ROLLBACK ->
+      case AUTOCOMMIT, DIRECT_AUTOCOMMIT, COMMIT, ROLLBACK ->
           handleOpened(cluster.beginTransaction(plan.token(), plan.limitNanos()));
     }
   }
@@ -95,20 +95,30 @@ final class SessionRun {
     }
     StatementRun run = new StatementRun(record, statement, nextWriteId, scheduler.getTime());
     nextWriteId = run.getNextWriteId();
-    if (plan.mode() == Mode.AUTOCOMMIT_WITHOUT_OUTPUT
-        && statementIndex == plan.statements().size()) {
+    int savepoint = plan.mode().isTransaction() ? getTransaction().createSavepoint() : 0;
+    if (plan.mode() == Mode.DIRECT_AUTOCOMMIT && statementIndex == plan.statements().size()) {
       record.outcome = Outcome.UNKNOWN;
       getTransaction()
-          .executeAndCommitWithoutOutput(
-              run.getRequests(), createCallback(this::handleCommitted, this::finishSession));
-      return;
+          .tryCommitDirectly(
+              run.createRequestPerOperation(),
+              createCallback(
+                  committed -> {
+                    if (committed) {
+                      handleCommitted(getTransaction().getPosition());
+                    } else {
+                      sendBatch(statement, run, savepoint);
+                    }
+                  },
+                  this::finishSession));
+    } else {
+      sendBatch(statement, run, savepoint);
     }
-    int savepoint = plan.mode().isTransaction() ? getTransaction().createSavepoint() : 0;
-    sendBatch(statement, run, savepoint);
   }
 
   private void sendBatch(Statement statement, StatementRun run, int savepoint) {
-    boolean commits = plan.mode() == Mode.AUTOCOMMIT && statementIndex == plan.statements().size();
+    boolean commits =
+        (plan.mode() == Mode.AUTOCOMMIT || plan.mode() == Mode.DIRECT_AUTOCOMMIT)
+            && statementIndex == plan.statements().size();
     Callback<List<Page>> callback =
         createCallback(
             pages -> {

@@ -51,6 +51,21 @@ final class StatementRun {
     return requests;
   }
 
+  List<ShardRequest> createRequestPerOperation() {
+    List<ShardRequest> split = new ArrayList<>();
+    statement
+        .operations()
+        .forEach((shard, operations) ->
+            operations.forEach(operation ->
+                split.add(
+                    ListProgram.createRequest(
+                        shard,
+                        List.of(operation),
+                        firstWriteId + split.size(),
+                        Integer.MAX_VALUE))));
+    return split;
+  }
+
   void addPages(List<Page> pages) {
     List<ShardRequest> nextRequests = new ArrayList<>();
     for (int index = 0; index < requests.size(); index++) {

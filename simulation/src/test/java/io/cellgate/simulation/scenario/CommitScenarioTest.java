@@ -40,16 +40,16 @@ final class CommitScenarioTest extends Scenario {
   }
 
   @Test
-  void writeWithoutOutputTakesTwoRoundTrips() {
-    SessionRecord write = run("c", planWriteWithoutOutput(X, Y));
+  void directWriteTakesTwoRoundTrips() {
+    SessionRecord write = run("c", planDirectWrite(X, X, Y));
 
     assertThat(write.getOutcome()).isEqualTo(Outcome.COMMITTED);
     assertThat(getDurationMillis(write)).isLessThan(3 * 40);
-    assertThat(countCommittedWrites(X, Y)).containsExactly(1, 1);
+    assertThat(countCommittedWrites(X, Y)).containsExactly(2, 1);
   }
 
   @Test
-  void writeWithoutOutputWaitsForALockWithNothingInDoubt() {
+  void directWriteWaitsForALockWithNothingInDoubt() {
     start(
         "a",
         SessionPlan.create(
@@ -57,7 +57,7 @@ final class CommitScenarioTest extends Scenario {
             Statement.create(Kind.APPEND, X),
             Statement.create(Kind.GET, X).withDelay(SECONDS.toNanos(1))));
     runForMillis(100);
-    SessionRecord write = start("c", planWriteWithoutOutput(X, Y));
+    SessionRecord write = start("c", planDirectWrite(X, Y));
     runForMillis(400);
     assertThat(write.isFinished()).isFalse();
     assertThat(getCopy(1, 0).findStatus().inDoubt()).isEmpty();
@@ -67,8 +67,8 @@ final class CommitScenarioTest extends Scenario {
     assertThat(countCommittedWrites(X, Y)).containsExactly(2, 1);
   }
 
-  private static SessionPlan planWriteWithoutOutput(Row... rows) {
-    return SessionPlan.create(Mode.AUTOCOMMIT_WITHOUT_OUTPUT, Statement.create(Kind.APPEND, rows));
+  private static SessionPlan planDirectWrite(Row... rows) {
+    return SessionPlan.create(Mode.DIRECT_AUTOCOMMIT, Statement.create(Kind.APPEND, rows));
   }
 
   /** CockroachDB advisory 104309. */

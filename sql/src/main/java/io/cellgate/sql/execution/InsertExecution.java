@@ -34,7 +34,6 @@ final class InsertExecution extends WriteExecution {
   private Phase phase = Phase.EVALUATE_ROWS;
   private List<@Nullable Object[]> rows = List.of();
   private long nextId;
-  private @Nullable WriteResult resultOfSuccess;
 
   InsertExecution(
       Operation.Insert insert, ExecutionContext context, Callback<StatementResult> callback) {
@@ -76,19 +75,19 @@ final class InsertExecution extends WriteExecution {
       case ADD_REQUESTS -> {
         Map<Integer, List<InsertProgram.NewRow>> rowsByShard = groupRowsByShard();
         rowsByShard.forEach(this::addRequests);
-        if (context.commit() && rowsByShard.size() > 1) {
-          resultOfSuccess =
-              insert.program().predictResult(rowsByShard.values().stream().flatMap(List::stream));
+        WriteResult predicted =
+            context.commit() && rowsByShard.size() > 1
+                ? insert
+                    .program()
+                    .predictResult(rowsByShard.values().stream().flatMap(List::stream))
+                : null;
+        if (predicted != null) {
+          tryCommitDirectly(predicted);
         }
         return true;
       }
     }
     return false;
-  }
-
-  @Override
-  @Nullable WriteResult findResultOfSuccess() {
-    return resultOfSuccess;
   }
 
   private void advancePastExplicitIds() {

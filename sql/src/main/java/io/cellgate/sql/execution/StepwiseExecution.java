@@ -78,11 +78,12 @@ abstract class StepwiseExecution implements Execution {
             }));
   }
 
-  /** Commits with {@code requests}, which have one page each, and then completes. */
-  final void commitWithResult(List<ShardRequest> requests, StatementResult statementResult) {
+  /** Completes with {@code statementResult} if the commit succeeds, and otherwise goes on. */
+  final void tryCommitDirectly(List<ShardRequest> requests, StatementResult statementResult) {
     context
         .getTransaction()
-        .executeAndCommitWithoutOutput(requests, awaitResult(_ -> result = statementResult));
+        .tryCommitDirectly(
+            requests, awaitResult(succeeded -> result = succeeded ? statementResult : null));
   }
 
   final boolean isCommitted() {

@@ -31,12 +31,14 @@ abstract class WriteExecution extends StepwiseExecution {
     super(context, callback);
   }
 
-  /** Returns true once it has added all requests, and otherwise starts an operation. */
+  /** Returns true once it has added all requests. Any call may start an operation. */
   abstract boolean prepareRequests();
 
-  /** Returns the statement's result if all its requests succeed, or null if only they can tell. */
-  @Nullable WriteResult findResultOfSuccess() {
-    return null;
+  /** Tries all the added requests at once. {@code result} is what they return unless one fails. */
+  final void tryCommitDirectly(WriteResult result) {
+    tryCommitDirectly(
+        requestsByShard.values().stream().flatMap(Deque::stream).toList(),
+        StatementResult.ofWrite(result));
   }
 
   final void addRequest(int shard, EncodedProgram program, byte[] arguments) {
@@ -79,13 +81,7 @@ abstract class WriteExecution extends StepwiseExecution {
     List<ShardRequest> batch = new ArrayList<>(requestsByShard.size());
     requestsByShard.values().forEach(requests -> batch.add(requests.removeFirst()));
     requestsByShard.values().removeIf(Deque::isEmpty);
-    WriteResult knownResult =
-        context.commit() && requestsByShard.isEmpty() ? findResultOfSuccess() : null;
-    if (knownResult == null) {
-      sendBatch(batch, requestsByShard.isEmpty(), pages -> addPages(batch, pages));
-    } else {
-      commitWithResult(batch, StatementResult.ofWrite(knownResult));
-    }
+    sendBatch(batch, requestsByShard.isEmpty(), pages -> addPages(batch, pages));
   }
 
   private void addPages(List<ShardRequest> batch, List<Page> pages) {

@@ -56,6 +56,26 @@ final class MemorySession implements Transaction {
   }
 
   @Override
+  public void tryCommitDirectly(List<ShardRequest> requests, Callback<Boolean> callback) {
+    runOperation(
+        () -> {
+          int savepoint = createSavepoint();
+          cluster.recordBatch(requests);
+          takeSnapshot();
+          try {
+            assertThat(requests.stream().map(this::executeRequest).map(Page::continuation))
+                .containsOnlyNulls();
+          } catch (DatabaseException _) {
+            rollbackTo(savepoint);
+            return false;
+          }
+          commitWrites();
+          return true;
+        },
+        callback);
+  }
+
+  @Override
   public void commit(Callback<Long> callback) {
     cluster.recordOperation("commit");
     runOperation(this::commitWrites, callback);

@@ -46,7 +46,7 @@ public sealed interface Request extends Message {
               TransactionId.readFrom(reader),
               reader.readLong(),
               reader.readList(ByteReader::readVarInt),
-              ShardRequest.readFrom(reader));
+              reader.readList(ShardRequest::readFrom));
       case Rollback.TAG -> new Rollback(TransactionId.readFrom(reader));
       case Resolve.TAG -> new Resolve(TransactionId.readFrom(reader), reader.readLong());
       case Inquire.TAG -> new Inquire(TransactionId.readFrom(reader), reader.readBoolean());
@@ -368,11 +368,11 @@ public sealed interface Request extends Message {
   }
 
   /**
-   * Runs the only batch of a cross-shard transaction, and logs a PREPARE, or a fence if the batch
+   * Runs all of a cross-shard transaction's work on one shard, and logs a PREPARE, or a fence if it
    * fails or would have to wait. Idempotent, and answered like {@link Commit}.
    */
   record ExecuteAndPrepare(
-      TransactionId commitId, long snapshot, List<Integer> participants, ShardRequest work)
+      TransactionId commitId, long snapshot, List<Integer> participants, List<ShardRequest> works)
       implements ForPrimary {
     static final int TAG = 43;
 
@@ -382,7 +382,7 @@ public sealed interface Request extends Message {
       writer
           .writeLong(snapshot)
           .writeList(participants, (shard, output) -> output.writeVarInt(shard));
-      work.writeTo(writer);
+      writer.writeList(works, ShardRequest::writeTo);
     }
   }
 
