@@ -8,7 +8,8 @@ package io.cellgate.replication;
  *     primary again
  * @param segmentBytes the size at which a log segment ends
  * @param retainedBytes log kept below the compacted entry, so that a short outage needs no snapshot
- * @param cachedBytes the newest entries that stay in memory
+ * @param cachedBytes the newest entries that stay in memory; up to 8 times this until they are read
+ * @param batchBytes the entries of one message or one fsync end once they reach this size
  * @param catchUpBytesPerSecond the rate at which a primary sends old entries and snapshots
  */
 public record ReplicationOptions(
@@ -17,7 +18,9 @@ public record ReplicationOptions(
     int segmentBytes,
     long retainedBytes,
     long cachedBytes,
+    int batchBytes,
     long catchUpBytesPerSecond) {
   public static final ReplicationOptions DEFAULT =
-      new ReplicationOptions(100_000_000L, 20_000_000_000L, 4 << 20, 128 << 20, 4 << 20, 16 << 20);
+      new ReplicationOptions(
+          100_000_000L, 20_000_000_000L, 4 << 20, 128 << 20, 4 << 20, 1 << 20, 16 << 20);
 }

@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  * <p>{@code base.index < tailIndex <= durable.index + 1 <= last.index + 1}
  */
 public final class EntryLog {
-  private static final int MAX_BATCH_BYTES = 1 << 20;
 
   /** How much more log than usual is kept for a copy that is catching up. */
   private static final int CATCH_UP_RETENTION_FACTOR = 16;
@@ -160,16 +159,14 @@ public final class EntryLog {
     return lastReadBlock.get((int) (index - lastReadBlock.getFirst().index()));
   }
 
-  /**
-   * Returns about a megabyte at most of entries from {@code firstIndex}, which is above the base.
-   */
+  /** Returns one batch of entries from {@code firstIndex}, which is above the base. */
   public List<LogEntry> getEntries(long firstIndex) {
     if (!isInMemory(firstIndex)) {
       return segments.read(firstIndex, tailIndex - 1);
     }
     int start = (int) (firstIndex - tailIndex);
     int end = start;
-    for (long bytes = 0; end < tail.size() && bytes < MAX_BATCH_BYTES; end++) {
+    for (long bytes = 0; end < tail.size() && bytes < options.batchBytes(); end++) {
       bytes += tail.get(end).getMemoryBytes();
     }
     return List.copyOf(tail.subList(start, end));

@@ -25,7 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 final class EntryLogTest {
   private static final LogIdentity IDENTITY = new LogIdentity(7, 0);
   private static final ReplicationOptions OPTIONS =
-      new ReplicationOptions(1, 1, 1000, 2000, 500, 1);
+      new ReplicationOptions(1, 1, 1000, 2000, 500, 1 << 20, 1);
 
   @TempDir Path directory;
   private SegmentedLog segments;

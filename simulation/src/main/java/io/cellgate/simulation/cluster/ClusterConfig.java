@@ -62,6 +62,7 @@ public record ClusterConfig(
             shortLog ? 1 << 10 : chooseValue(random, 1 << 10, 8 << 10, 1 << 20),
             shortLog ? 0 : chooseValue(random, 0, 16 << 10, 128 << 20),
             chooseValue(random, 1 << 10, 16 << 10, 4 << 20),
+            chooseValue(random, 256, 1 << 20),
             chooseValue(random, 256 << 10, 16 << 20)),
         new NodeLimits(
             shortLog ? chooseMillis(random, 300, 1000) : chooseMillis(random, 2000, 7000, 7000),

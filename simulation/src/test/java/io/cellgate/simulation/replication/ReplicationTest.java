@@ -54,7 +54,8 @@ final class ReplicationTest {
   @Test
   void requestedClosureAndProofArriveBeforeTheIdleInterval() {
     ReplicationOptions rarelyIdle =
-        new ReplicationOptions(SECONDS.toNanos(2), SECONDS.toNanos(5), 4096, 16384, 4096, 1 << 20);
+        new ReplicationOptions(
+            SECONDS.toNanos(2), SECONDS.toNanos(5), 4096, 16384, 4096, 1 << 20, 1 << 20);
     SimulatedShard quiet = new SimulatedShard(1, 40, rarelyIdle).createCluster();
     SimulatedCopy follower = quiet.getCopy(4);
     long position = follower.clock.getPosition();
@@ -131,7 +132,7 @@ final class ReplicationTest {
   void slowSnapshotKeepsTheLogThatFollowsIt() {
     ReplicationOptions slow =
         new ReplicationOptions(
-            MILLISECONDS.toNanos(50), SECONDS.toNanos(5), 4096, 16384, 4096, 4000);
+            MILLISECONDS.toNanos(50), SECONDS.toNanos(5), 4096, 16384, 4096, 1 << 20, 4000);
     SimulatedShard limited = new SimulatedShard(1, 40, slow).createCluster();
     SimulatedCopy copy = limited.getCopy(4);
     limited.startWrites();
