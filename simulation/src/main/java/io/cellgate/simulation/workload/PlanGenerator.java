@@ -83,7 +83,7 @@ public final class PlanGenerator {
     Statement statement = Statement.create(kind, drawRows(random.nextInt(2, 5)));
     switch (random.nextInt(8)) {
       case 0 -> addOperation(statement, new Operation(Kind.FAIL, 0, 0));
-      case 1 -> addOperation(statement, new Operation(Kind.GUARD, GUARDED_KEY));
+      case 1 -> addGuards(statement);
       case 2 -> {
         return createTransaction(Mode.DIRECT_AUTOCOMMIT, drawRead(), statement);
       }
@@ -129,11 +129,16 @@ public final class PlanGenerator {
       return createTransaction(Mode.AUTOCOMMIT, Statement.create(Kind.APPEND, rows));
     }
     Statement statement = Statement.create(Kind.APPEND, drawRows(random.nextInt(1, 3)));
+    addGuards(statement);
+    return createTransaction(random.nextBoolean() ? Mode.COMMIT : Mode.AUTOCOMMIT, statement);
+  }
+
+  /** Only a guard on every participant holds up to the commit position, which the checks assume. */
+  private static void addGuards(Statement statement) {
     statement
         .operations()
         .values()
         .forEach(list -> list.addFirst(new Operation(Kind.GUARD, GUARDED_KEY)));
-    return createTransaction(random.nextBoolean() ? Mode.COMMIT : Mode.AUTOCOMMIT, statement);
   }
 
   private SessionPlan drawReplicaRead() {
