@@ -9,7 +9,7 @@ package io.cellgate.replication;
  * @param segmentBytes the size at which a log segment ends
  * @param retainedBytes log kept below the compacted entry, so that a short outage needs no snapshot
  * @param cachedBytes the newest entries that stay in memory; up to 8 times this until they are read
- * @param batchBytes the entries of one message or one fsync end once they reach this size
+ * @param messageBytes the entries of one message end once they reach this size
  * @param catchUpBytesPerSecond the rate at which a primary sends old entries and snapshots
  */
 public record ReplicationOptions(
@@ -18,7 +18,7 @@ public record ReplicationOptions(
     int segmentBytes,
     long retainedBytes,
     long cachedBytes,
-    int batchBytes,
+    int messageBytes,
     long catchUpBytesPerSecond) {
   public static final ReplicationOptions DEFAULT =
       new ReplicationOptions(

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * <p>{@code base.index < tailIndex <= durable.index + 1 <= last.index + 1}
  */
 public final class EntryLog {
+  private static final int MAX_WRITE_BYTES = 1 << 20;
 
   /** How much more log than usual is kept for a copy that is catching up. */
   private static final int CATCH_UP_RETENTION_FACTOR = 16;
@@ -159,14 +160,18 @@ public final class EntryLog {
     return lastReadBlock.get((int) (index - lastReadBlock.getFirst().index()));
   }
 
-  /** Returns one batch of entries from {@code firstIndex}, which is above the base. */
+  /** Returns one message of entries from {@code firstIndex}, which is above the base. */
   public List<LogEntry> getEntries(long firstIndex) {
+    return getEntries(firstIndex, options.messageBytes());
+  }
+
+  private List<LogEntry> getEntries(long firstIndex, int maxBytes) {
     if (!isInMemory(firstIndex)) {
       return segments.read(firstIndex, tailIndex - 1);
     }
     int start = (int) (firstIndex - tailIndex);
     int end = start;
-    for (long bytes = 0; end < tail.size() && bytes < options.batchBytes(); end++) {
+    for (long bytes = 0; end < tail.size() && bytes < maxBytes; end++) {
       bytes += tail.get(end).getMemoryBytes();
     }
     return List.copyOf(tail.subList(start, end));
@@ -250,7 +255,7 @@ public final class EntryLog {
     if (durable.index() == last.index() && durableState.equals(state)) {
       return null;
     }
-    return new WriteBatch(state, base, durable, getEntries(durable.index() + 1));
+    return new WriteBatch(state, base, durable, getEntries(durable.index() + 1, MAX_WRITE_BYTES));
   }
 
   void markDurable(WriteBatch batch) {

@@ -75,7 +75,7 @@ abstract class Scenario {
             1 << 10,
             0,
             log.cachedBytes(),
-            log.batchBytes(),
+            log.messageBytes(),
             log.catchUpBytesPerSecond()),
         new NodeLimits(
             limits.historyNanos(),
