@@ -36,6 +36,31 @@ recovering participant then run the same rule (`CommitTally`), and neither decid
   here. Edge-chasing probes abort only in a real cycle. A probe travels only toward older transactions, so exactly one
   member, the youngest, gets its own back.
 
+## Executing and preparing in one request
+
+An autocommit INSERT over several shards took three round trips: one to execute and two to prepare. `ExecuteAndPrepare` does both.
+
+- **It never waits.** The other participants may be prepared already, and a PREPARE holds back every site cut and passes on no deadlock
+  probe. On a lock, an intent, a newer row, an error or a full history, the shard logs a fence, and the router runs the statement again
+  the old way. That costs a failed INSERT two more round trips. A router loop makes no attempt for 1 s after a failure, since a load that
+  has filled the history would otherwise log every statement twice.
+- **Only a plain INSERT uses it.** A PREPARE's reply can be lost and its transaction resolved by recovery, and the stored outcome has no
+  room for an affected-row count. The router knows a plain INSERT's result in advance. UPDATEs also conflict far more often.
+- **Up to three pages per shard.** My first version took one page. By arithmetic, the 1 MB statements of `mysqldump` are just above that
+  on four shards. If another shard's abort overtakes a later page, that PREPARE stays in doubt until recovery, 700 ms later.
+- **Its price.** An INSERT that is sent in the second or so before its router learns that a primary is gone now leaves PREPAREs on the other
+  shards. They are fenced after the election. If the shard has lost its quorum, the client gets 9004 where it got 9003.
+
+The simulator failed twice, both times because of my changes to it:
+
+| Failure | Cause |
+|---|---|
+| `ConsistentCut`, once in 534 seeds | My sessions guarded a row on only one of their shards. A guard orders the two PREPAREs on its own shard, not the commit positions; [the catalog](catalog.md) allows for that, and the check assumes a guard on every participant |
+| `Liveness`, once in 18,701 seeds | My small batches also applied to the disk, at 4 entries per fsync of 10 to 20 ms. Transactions whose snapshot is a lease ahead of the last commit request 200 empty entries a second, so the log never caught up. The limit now applies only to messages |
+
+`direct-prepare-ignores-snapshot` survived 3,000 seeds while the sessions only appended under a lock, for which an old snapshot is harmless.
+With a read before the write, seed 4 catches it.
+
 ## Snapshots of read-write transactions
 
 A version above the snapshot may have been acknowledged before the transaction began, since clocks differ. My first

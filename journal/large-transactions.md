@@ -2,10 +2,10 @@
 
 ## The problem
 
-A transaction is one log entry, and a node is one event loop. With two cores per site and 8,000 reads/s, one UPDATE of 100,000
+A transaction was one log entry, and a node is one event loop. With two cores per site and 8,000 reads/s, one UPDATE of 100,000
 rows per shard took 28 s, caused 11 elections and had 93 reads refused. A 40 MB value caused 7 elections.
 
-## Causes and changes
+## First changes
 
 | Cause | Change |
 |---|---|
@@ -27,12 +27,51 @@ The changes were not measured separately, and runs of one build differed widely.
 So the large value is not clearly better. On a 32-core machine with one shard and no other traffic, the UPDATE took 1.3 to 1.8 s and
 the value 0.5 to 0.9 s, with no election.
 
+On the test machines a first touch of a page cost 18 µs. Disabling explicit collections did not help (10 elections), nor did a 1 GiB
+initial heap without pre-touching (3).
+
+## Bounded entries
+
+An allocation profile and a log of tasks above 50 ms showed what remained.
+
+| Cause | Change |
+|---|---|
+| **A bug:** lazy indexing of intents had dropped the branch that searches a large one in place. Its test compared only results, which were right | Restored, with a test that counts the writes visited |
+| A 20 MB value was allocated about 22 times on the primary and 12 on a follower, plus a direct buffer per follower. Heartbeats queued behind it | A command above 256 KiB is logged as consecutive fragments, so every buffer after the first is at most about 1 MiB and dies young |
+| The entry left the 4 MiB log cache at its fsync, and the event loop read it back from disk to commit it | The cache keeps up to 32 MiB that the state machine or a follower is about to read. Uncommitted entries are exempt from the catch-up rate |
+| A follower that commits do not wait for got 1 MiB per 16 ms | A full batch is followed after 2 ms |
+| The receive buffer doubled up to the frame's size | It is allocated once |
+| Moving 100,000 rows into RocksDB was one task | An eviction above 1 MiB is written on another thread, and leaves memory 2,048 versions at a time |
+| Releasing 100,000 locks was one task, before RESOLVE could be sent | 4,096 per task |
+| Five of six "elections" in one run were planned transfers. A commit of a second's entries at once made the primary take itself for a slow applier | The lag must last for ten maintenance runs |
+
+Two alternatives were reasoned and not built:
+
+- **Writing the engine in bounded batches**, which I had taken to be necessary, needs a stored marker that hides a half-written transaction
+  from restarts, checkpoints and state transfers, and cannot split one value. A write on another thread stays atomic. Reads cannot
+  observe its timing, because the history floor rises first and the versions stay in memory until it ends.
+- **Fragments of whole rows, streamed during execution**, would also shorten the time in doubt and let other writes pass. But the engine's
+  last entry could then lie inside a transaction, and an abort would need an entry. With consecutive byte fragments, the empty entry of the
+  next term is the only cleanup.
+
+One run each on the same machine, in the moderate configuration with a warmup of 40 s. The changes were not measured separately.
+
+| Scenario | Build | Time each | Elections | Oldest site cut |
+|---|---|---|---|---|
+| UPDATE | Before | 4.2 and 13.2 s | 2 | 1.79 s |
+| | After | 3.4, 2.6 and 2.7 s | 0 | 0.86 s |
+| 20 MB value | Before | 4.2, 1.4 and 0.8 s | 1 | 1.11 s |
+| | After | 2.0, 1.3, 0.6 and 0.6 s | 0 | 0.88 s |
+
+## What failed
+
+- Transparent huge pages made a first touch 5 times cheaper (0.7 against 3.2 to 4.2 µs per 4 KiB), and changed nothing here: the site cut was
+  948 ms old with them and 857 ms without.
+- A machine with 14 to 32% steal time had 6 and 2 elections with fragments but before the last two changes, and collections of up to 600 ms.
+- No simulated failover cut a fragmented command short, since 1 MiB messages always held all of it: `fragments-outlive-term` survived 3,000
+  seeds. With messages of 256 bytes it is caught. No seed installs a state during an eviction, so `StateTransferTest` does.
+
 ## What is left
 
-Encoding the entry on the primary, and moving it into RocksDB 7 s later, are still single tasks, and the collector copies
-all of the transaction's objects. On the test machines a first touch of a page cost 18 µs, and one 20 MB value faults about
-24,000 pages on the primary. Disabling explicit collections did not help (10 elections), nor did a 1 GiB initial heap
-without pre-touching (3).
-
-The complete fix is to log a transaction as several bounded entries and to write it to the engine in bounded batches. The
-second part needs the engine to hide a half-written transaction from checkpoints and state transfers. It is not built.
+Encoding a command and decoding it are single tasks, of 60 to 200 ms for 100,000 rows on a shared core, and the collector copies six objects
+per row on every copy. Other writes to the shard wait behind the fragments, about 400 ms for 20 MB at 4 MiB per round trip.
