@@ -67,6 +67,20 @@ abstract class EngineContract {
   }
 
   @Test
+  void cursorReturnsKeysAndValuesOfEveryLength() {
+    for (int length = 0; length < 600; length++) {
+      put("k".repeat(length + 1), "v".repeat(length));
+    }
+    try (Cursor cursor = engine.scan(ALL_KEYS, false)) {
+      for (int length = 0; length < 600; length++) {
+        assertThat(cursor.advance()).isTrue();
+        assertThat(cursor.getKey()).isEqualTo(encode("k".repeat(length + 1)));
+        assertThat(cursor.getValue()).isEqualTo(encode("v".repeat(length)));
+      }
+    }
+  }
+
+  @Test
   void openCursorIgnoresLaterWrites() {
     put("a", "1");
     Cursor cursor = engine.scan(ALL_KEYS, false);
