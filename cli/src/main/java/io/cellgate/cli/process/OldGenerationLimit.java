@@ -12,7 +12,10 @@ import java.util.Set;
  */
 final class OldGenerationLimit {
   private static final Set<String> POOL_NAMES = Set.of("Tenured Gen", "PS Old Gen");
-  private static final long SLACK_BYTES = 16L << 20;
+
+  /** The minimum on a node. A router's larger heap makes its 80 ms collections rarer. */
+  private static final long SLACK_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 64, 16L << 20, 96L << 20);
 
   private final List<MemoryPoolMXBean> pools =
       ManagementFactory.getMemoryPoolMXBeans().stream()
