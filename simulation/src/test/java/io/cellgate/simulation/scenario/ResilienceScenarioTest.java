@@ -116,6 +116,29 @@ class ResilienceScenarioTest extends Scenario {
   }
 
   @Test
+  void laggingOnlyCopyOfASiteHoldsNoReadBack() {
+    delayApply(getCopy(0, 4), 20);
+    runForMillis(1000);
+    run("c", planWrite(Y));
+    runForMillis(500);
+
+    SessionRecord read = run("c", planRead(Mode.CUT, X, Y));
+
+    assertThat(countSeenWrites(read).getLast()).isEqualTo(countCommittedWrites(Y).getFirst());
+    assertThat(getDurationMillis(read)).isLessThan(150);
+  }
+
+  @Test
+  void shardWithoutAQuorumStopsHoldingTheSiteCutBack() {
+    cluster.getCopies(0).subList(0, 3).forEach(Member::crash);
+    runForMillis(4000);
+    run("c", planWrite(Y));
+    runForMillis(500);
+
+    assertThat(countSeenWrites(run("c", planRead(Mode.CUT, Y)))).isEqualTo(countCommittedWrites(Y));
+  }
+
+  @Test
   void shardWithoutAQuorumDelaysNoReadOfAnotherShard() {
     cluster.getCopies(0).subList(0, 3).forEach(Member::crash);
     List<SessionRecord> reads = runRounds(400, _ -> start("c", planRead(Mode.CUT, Y)));
