@@ -1,10 +1,12 @@
 package io.cellgate.node.read;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.runtime.Counters;
+import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.node.service.Call;
-import io.cellgate.node.service.NodeContext;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.atomic.LongAdder;
@@ -19,10 +21,14 @@ final class ReadQueue {
   private static final int MAX_QUEUED_READS = 65_536;
 
   /** A queue that has not been empty for this long is overloaded, not absorbing a burst. */
-  private static final long BURST_NANOS = MILLISECONDS.toNanos(500);
+  private static final long BURST_NANOS = SECONDS.toNanos(2);
 
   private static final long OVERLOADED_MAX_DELAY_NANOS = MILLISECONDS.toNanos(20);
 
+  /** A process this young is slow until it has compiled its code, so its backlog will drain. */
+  private static final long START_UP_NANOS = SECONDS.toNanos(60);
+
+  private static final long START_UP_MAX_DELAY_NANOS = SECONDS.toNanos(1);
   private static final long UNWRITABLE_RETRY_NANOS = MILLISECONDS.toNanos(1);
 
   /**
@@ -32,7 +38,9 @@ final class ReadQueue {
 
   private record Task(Call call, boolean laterPage, Runnable work, long enqueueNanoTime) {}
 
-  private final NodeContext context;
+  private final EventLoop loop;
+  private final String copyId;
+  private final long startNanoTime;
   private final Deque<Task> firstPages = new ArrayDeque<>();
   private final Deque<Task> laterPages = new ArrayDeque<>();
 
@@ -44,9 +52,11 @@ final class ReadQueue {
   private long busySinceNanoTime;
   private long lastSliceNanoTime;
 
-  ReadQueue(NodeContext context) {
-    this.context = context;
-    this.overloadRefusals = context.counters().getCounter("node_reads_refused_overloaded_total");
+  ReadQueue(EventLoop loop, String copyId, Counters counters) {
+    this.loop = loop;
+    this.copyId = copyId;
+    this.startNanoTime = loop.nanoTime();
+    this.overloadRefusals = counters.getCounter("node_reads_refused_overloaded_total");
   }
 
   void submit(Call call, boolean laterPage, Runnable work) {
@@ -54,7 +64,7 @@ final class ReadQueue {
       refuse(call);
       return;
     }
-    long now = context.loop().nanoTime();
+    long now = loop.nanoTime();
     if (firstPages.isEmpty()) {
       busySinceNanoTime = now;
     }
@@ -64,18 +74,18 @@ final class ReadQueue {
 
   /** Returns whether first pages have been waiting without a pause for several slices. */
   boolean hasBacklog() {
-    return !firstPages.isEmpty() && context.loop().nanoTime() - busySinceNanoTime > 5 * SLICE_NANOS;
+    return !firstPages.isEmpty() && loop.nanoTime() - busySinceNanoTime > 5 * SLICE_NANOS;
   }
 
   void refuse(Call call) {
     overloadRefusals.increment();
-    call.fail(ClusterError.OVERLOADED, "Refused: copy " + context.spec().id() + " is overloaded");
+    call.fail(ClusterError.OVERLOADED, "Refused: copy " + copyId + " is overloaded");
   }
 
   private void scheduleSlice() {
     if (!scheduled) {
       scheduled = true;
-      context.loop().execute(this::runSlice);
+      loop.execute(this::runSlice);
     }
   }
 
@@ -85,7 +95,7 @@ final class ReadQueue {
       return;
     }
     if (unwritable.isEmpty()) {
-      context.loop().schedule(UNWRITABLE_RETRY_NANOS, this::resubmitWritable);
+      loop.schedule(UNWRITABLE_RETRY_NANOS, this::resubmitWritable);
     }
     unwritable.addLast(task);
   }
@@ -100,28 +110,31 @@ final class ReadQueue {
       }
     }
     if (!unwritable.isEmpty()) {
-      context.loop().schedule(UNWRITABLE_RETRY_NANOS, this::resubmitWritable);
+      loop.schedule(UNWRITABLE_RETRY_NANOS, this::resubmitWritable);
     }
   }
 
   private void runSlice() {
-    long start = context.loop().nanoTime();
+    long start = loop.nanoTime();
     if (start - lastSliceNanoTime > MAX_SLICE_INTERVAL_NANOS) {
       busySinceNanoTime = start;
     }
     lastSliceNanoTime = start;
+    long maxDelayNanos =
+        start - startNanoTime < START_UP_NANOS
+            ? START_UP_MAX_DELAY_NANOS
+            : OVERLOADED_MAX_DELAY_NANOS;
     long now = start;
     for (int count = 0;
         count < MAX_READS_PER_SLICE && now - start < SLICE_NANOS && !firstPages.isEmpty();
         count++) {
       Task task = firstPages.removeFirst();
-      if (now - busySinceNanoTime > BURST_NANOS
-          && now - task.enqueueNanoTime() > OVERLOADED_MAX_DELAY_NANOS) {
+      if (now - busySinceNanoTime > BURST_NANOS && now - task.enqueueNanoTime() > maxDelayNanos) {
         refuse(task.call());
       } else {
         runOrDefer(task);
       }
-      now = context.loop().nanoTime();
+      now = loop.nanoTime();
     }
     // One page per slice, whatever the load, so that a scan that has begun is never starved.
     if (!laterPages.isEmpty()) {
@@ -129,7 +142,7 @@ final class ReadQueue {
     }
     scheduled = !firstPages.isEmpty() || !laterPages.isEmpty();
     if (scheduled) {
-      context.loop().executeAfterIo(this::runSlice);
+      loop.executeAfterIo(this::runSlice);
     }
   }
 }

@@ -87,7 +87,7 @@ public final class ReadService {
   public ReadService(NodeContext context, FrozenCuts frozenCuts) {
     this.context = context;
     this.state = context.state();
-    this.queue = new ReadQueue(context);
+    this.queue = new ReadQueue(context.loop(), context.spec().id(), context.counters());
     this.frozenCuts = frozenCuts;
     this.readsServed = context.counters().getCounter("node_reads_served_total");
     this.readsWaited = context.counters().getCounter("node_reads_waited_total");

@@ -3,8 +3,7 @@ package io.cellgate.node.primary;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.shard.KeyRange;
-import io.cellgate.transport.Connection;
-import io.cellgate.transport.Message;
+import io.cellgate.node.service.IdleConnection;
 import io.cellgate.transport.protocol.TransactionId;
 import org.junit.jupiter.api.Test;
 
@@ -30,23 +29,5 @@ class OpenTransactionTest {
     assertThat(transaction.reads).hasSizeLessThan(4);
     assertThat(transaction.reads.getFirst().batch()).isZero();
     assertThat(transaction.reads.getFirst().value().contains(new byte[KEY_BYTES + 50])).isTrue();
-  }
-
-  private static final class IdleConnection implements Connection {
-    @Override
-    public String getPeerId() {
-      return "router";
-    }
-
-    @Override
-    public void send(Message message) {}
-
-    @Override
-    public boolean isWritable() {
-      return true;
-    }
-
-    @Override
-    public void close() {}
   }
 }

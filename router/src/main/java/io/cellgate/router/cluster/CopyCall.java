@@ -202,7 +202,7 @@ final class CopyCall {
     } else if (copyIndex >= 0) {
       if (!overloaded
           || client.isRecovering()
-          || (links.getRank(copyIndex, target.position()) == Rank.LOCAL_REPLICA
+          || (links.getRank(copyIndex, target.position()).isBetterThan(Rank.LAGGING)
               && client.getRetryBudget().tryWithdraw())) {
         sendRequest(copyIndex);
       } else {
