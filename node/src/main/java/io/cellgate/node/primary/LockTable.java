@@ -11,7 +11,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Exclusive key locks, granted in arrival order. They last for one primary term. */
@@ -48,10 +48,10 @@ final class LockTable {
   }
 
   private final Map<ByteKey, Lock> locks = new HashMap<>();
-  private final Executor nextStepExecutor;
+  private final Consumer<Runnable> scheduleStep;
 
-  LockTable(Executor nextStepExecutor) {
-    this.nextStepExecutor = nextStepExecutor;
+  LockTable(Consumer<Runnable> scheduleStep) {
+    this.scheduleStep = scheduleStep;
   }
 
   /** Returns whether {@code owner} now holds the lock on {@code key}. */
@@ -93,7 +93,7 @@ final class LockTable {
       locks.computeIfPresent(new ByteKey(key), (_, lock) -> passToNextWaiter(key, lock));
     }
     if (endIndex < keys.size()) {
-      nextStepExecutor.execute(() -> releaseFrom(keys, endIndex));
+      scheduleStep.accept(() -> releaseFrom(keys, endIndex));
     }
   }
 
