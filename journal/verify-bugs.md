@@ -61,6 +61,9 @@ holds a long snapshot.
 - `bench` and `verify` could not connect to a TLS cluster without two driver properties. They now use the cluster's `ca.crt`.
 - Building or dropping an index fails every open transaction that goes on to read that table with error 1412, so 1412 counts as a
   conflict, like 1213. It also failed an eighth of the long snapshots, which are now exempt; see [catalog.md](catalog.md).
+- Adding rows of up to 1.3 MB to the traffic made `verify`'s early exports last minutes, at their minimum rate of 10 kB/s: one 6-minute
+  run made 2 exports instead of 15. The minimum is now 150 kB/s.
+- A long snapshot's cut stayed on the copy that lost a hedged freeze until its lease expired. `cuts list` showed it after a dump had ended.
 - The first power-loss run failed on availability: see [power-loss.md](power-loss.md).
 
 ## Does `verify` find planted bugs?

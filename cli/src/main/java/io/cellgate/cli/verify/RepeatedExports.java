@@ -24,8 +24,12 @@ public record RepeatedExports(ClusterConfig config) implements Recording.Activit
   /** The rate makes an export last about this long, so that faults occur in the middle of it. */
   private static final int EXPORT_SECONDS = 10;
 
-  private static final int STORED_BYTES_PER_LIST = 6100;
-  private static final long MIN_BYTES_PER_SECOND = 10_000;
+  /** The mean, including the few large rows. */
+  private static final int STORED_BYTES_PER_LIST = 8000;
+
+  /** One large row takes at most 9 s at this rate. */
+  private static final long MIN_BYTES_PER_SECOND = 150_000;
+
   private static final Duration PAUSE = Duration.ofSeconds(2);
   private static final ExportDefinition.Table TABLE =
       new ExportDefinition.Table("lists", List.of("id", "elements"), null);
