@@ -24,9 +24,18 @@ caches costs 60 to 200 µs, and the injected link adds a timer wake-up to each m
 | Single-shard write p50 in those runs | 83.5 to 84.0 ms | 83.5 ms | |
 | Staleness p99 in those runs | 99 to 110 ms | 115 to 119 ms | |
 
-**I do not have separate gains for 1 and 3.** I ran them one by one on a virtual machine whose steal time turned out to
-vary from run to run (the same build idled at 3.3% and at 5.6%), and those numbers mean nothing. By arithmetic, a busy
-shard went from about five fsyncs per entry to 500 per second in all.
+My first attempt to separate 1 and 3 ran on a virtual machine whose steal time varied (the same build idled at 3.3% and at 5.6%), and
+meant nothing. The second changed the two intervals of commit 2534731, for one shard with 1,000 one-row UPDATEs/s from its primary's site.
+It alternated the variants three times on a busy 32-core machine, and counted the five nodes' CPU without their compiler threads.
+
+| Variant | Cores | Commit p50, ms |
+|---|---|---|
+| Neither | 1.44, 1.96, 2.06 | 42.1 to 42.7 |
+| 1 alone | 0.94, 0.96, 0.96 | 44.8 to 44.9 |
+| 3 alone | 0.76, 0.92, 0.91 | 42.1 to 42.5 |
+| Both | 0.71, 0.65, 0.65 | 44.2 to 44.8 |
+
+Each halves the CPU by itself. Change 1 saves another quarter after change 3, and costs every commit about 2 ms.
 
 ## Wrong guesses
 
