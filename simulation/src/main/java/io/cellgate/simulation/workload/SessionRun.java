@@ -95,6 +95,9 @@ final class SessionRun {
     }
     StatementRun run = new StatementRun(record, statement, nextWriteId, scheduler.getTime());
     nextWriteId = run.getNextWriteId();
+    if (!plan.mode().isTransaction()) {
+      run.splitKeyList();
+    }
     int savepoint = plan.mode().isTransaction() ? getTransaction().createSavepoint() : 0;
     if (plan.mode() == Mode.DIRECT_AUTOCOMMIT && statementIndex == plan.statements().size()) {
       record.outcome = Outcome.UNKNOWN;

@@ -22,6 +22,9 @@ final class StatementRun {
   private List<ShardRequest> requests = new ArrayList<>();
   private int nextWriteId;
 
+  /** Whether each operation has its own request, as the keys of a short SQL key list do. */
+  private boolean isSplit;
+
   StatementRun(SessionRecord session, Statement statement, int firstWriteId, long startTime) {
     this.session = session;
     this.statement = statement;
@@ -51,6 +54,18 @@ final class StatementRun {
     return requests;
   }
 
+  /** Splits a read of single keys. Odd key counts keep one request per shard covered. */
+  void splitKeyList() {
+    List<Operation> operations =
+        statement.operations().values().stream().flatMap(List::stream).toList();
+    isSplit =
+        operations.size() % 2 == 0
+            && operations.stream().allMatch(operation -> operation.endKey() == operation.key() + 1);
+    if (isSplit) {
+      requests = createRequestPerOperation();
+    }
+  }
+
   List<ShardRequest> createRequestPerOperation() {
     List<ShardRequest> split = new ArrayList<>();
     statement
@@ -68,11 +83,17 @@ final class StatementRun {
 
   void addPages(List<Page> pages) {
     List<ShardRequest> nextRequests = new ArrayList<>();
+    int operationOffset = 0;
     for (int index = 0; index < requests.size(); index++) {
       ShardRequest request = requests.get(index);
+      boolean continuesShard =
+          isSplit && index > 0 && requests.get(index - 1).shard() == request.shard();
+      operationOffset = continuesShard ? operationOffset + 1 : 0;
       Page page = pages.get(index);
       for (ByteReader reader = new ByteReader(page.output()); reader.getRemaining() > 0; ) {
-        ResultKey key = new ResultKey(request.shard(), reader.readVarInt(), reader.readByte());
+        ResultKey key =
+            new ResultKey(
+                request.shard(), operationOffset + reader.readVarInt(), reader.readByte());
         if (results.put(key, ListValue.decode(reader.readBytes())) != null) {
           throw new InvariantViolation("AtomicVisibility", session + " saw " + key + " twice");
         }
