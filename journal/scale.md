@@ -2,9 +2,11 @@
 
 ## Problem
 
-Nothing above 8 shards had run as real processes. The target is 1,280 nodes at 400,000 reads/s and 25,000 writes/s. The results
-are in docs/scale.md. They are of commit `f296ced` with changes 1 to 4 below. Machine time allowed one run of each, on virtual
-machines whose speed differs by a factor of 2 or more.
+Nothing above 8 shards had run as real processes. The target is 1,280 nodes at 400,000 reads/s and 25,000 writes/s. Machine time
+allowed one run of each, on virtual machines whose speed differs by a factor of 2 or more. docs/scale.md has the second attempt.
+
+The first, at commit `f296ced` with changes 1 to 4 below, had 600 cores and TLS. It answered 377,632 reads/s on 182 server cores,
+and 5.6% of reads timed out. A site loss refused no read at 200,000 reads/s, and 823,532 at 400,000.
 
 ## Changes
 
@@ -31,7 +33,8 @@ and not observed: the same build moved TLS handshakes off the event loop and had
 ### 3. Compiler threads at a lower priority
 
 After a start under load, optimizing compiler threads took 15% of a host with 36 nodes, and the host stayed 85% busy for over a
-minute, against 65% later. Nodes now run them at nice 10. The gain was not measured by itself.
+minute, against 65% later. Nodes then ran them at nice 10. The gain was not measured, and it was a mistake: see
+change 6.
 
 ### 4. BoringSSL instead of the JDK's TLS
 
@@ -68,16 +71,6 @@ A profile of ten nodes at 64 shards is flat. Running reads takes 25%, of which R
 them 26%; `epoll` and waking 12%. A node is 10% busy and shares its host with dozens of others, so most messages find a cold core.
 Young collections take 7 ms at the median and 28 ms at p99, 0.04% of the time. Full ones take 96 ms, about once an hour per node.
 
-## Not tried
-
-- One connection per router process instead of per thread, or one per pair of hosts. Either would let requests share packets,
-  at the price of a thread hand-off. This is the first thing to try.
-- A read cache window per router instead of per thread. The hit rate falls from 34% at 8 shards to 16% at 256, and to 5% at a
-  tenth of the load.
-- A hedge delay that follows the measured latency. It is 4 to 8 ms, under this network's round trip, so hedges used their whole
-  5% budget all the time.
-- Trackers on routers that have no clients. Two of the four hosts that fell behind ran one.
-
 ## Failures of the method
 
 - Touching new memory costs about 4 s per GiB on these machines, so `-Xms8g` made clients miss their start time.
@@ -86,3 +79,44 @@ Young collections take 7 ms at the median and 28 ms at p99, 0.04% of the time. F
   six minutes later, with an estimate of 7 s left: the estimate does not account for skew.
 - One client missed the start of the second site loss, and was cut off while reconciling the 40,000 reads/s run. Its keys were not
   checked in those two.
+
+## The second attempt
+
+### 5. Fewer packets and wake-ups
+
+I counted both on small clusters at the full-size load per shard, 1,560 reads/s and 98 writes/s, since a busy machine distorts
+counts less than times. Per shard and second, without bare acknowledgements:
+
+| Step | Packets to routers | Replication packets | Wake-ups of nodes | Journal |
+|---|---|---|---|---|
+| Start | 1,660 | 620 | 4,670 | |
+| Reports 25 to 45 ms apart instead of 15, to one tracker in turn; shared timers | not recorded | | 4,090 | `idle-cost.md` |
+| One change window per router | 1,050 | 630 | 3,780 | `read-cache.md` |
+| Batches that commit themselves (two shards; 3,600 wake-ups before) | 1,000 | 490 | 2,900 | `replication-cpu.md` |
+
+Huge pages took another 9% off a node's event loop (`process-footprint.md`).
+
+I had named sharing node connections among a router's threads as the first thing to try. Arithmetic ruled it out. With four routers
+in a site, one router sends a shard a request every 12 ms, so requests would still not share packets. It would only save bare
+acknowledgements, about 7% of all packets, for two thread hand-offs per request.
+
+### 6. The lower priority of compiler threads was a priority inversion
+
+A rehearsal on 64 shards, at 53 nodes per 8 cores and with TLS, had step-downs without any fault, and a staleness p99 of 3 s. Its hosts
+were saturated by the compilers. A collection must wait for a compiler thread that is inside the JVM, and such a thread got a tenth of
+a share. With 15 nodes pinned to two cores, the longest time to reach a safepoint was 426 and 746 ms at nice 10, and 82 ms at normal
+priority. The option is gone.
+
+That rehearsal also had primaries that passed the role back and forth, because entries on both sides of a stall are more than a lease
+apart, which looked like an apply backlog. Large transactions hit the same check, and it now needs a lasting lag.
+
+### TLS
+
+Two 2-shard clusters side by side, in cores, with and without TLS: node event loops 0.73 and 0.61, router loops 0.65 and 0.54, `bench`
+0.89 and 0.83. The rehearsal's hosts were 80 to 90% busy with it, and there were no more cores, so the full-size run is without it.
+
+### Faults of the load generator
+
+- The lost site's clients waited for their 10 s socket timeout. A failed ping now aborts their requests. That still took 4 s, because
+  the driver waits for its timeout again when it closes a silent TLS socket, so the ping has its own timer.
+- A late client aborted the whole run. It now joins the warmup.
