@@ -35,8 +35,8 @@ public interface Cluster {
   @Nullable String findCopyId(int shard, boolean primary);
 
   /**
-   * Returns whether a site was lost or has returned within the last minute. A backlog is then
-   * expected to drain, so work should wait instead of being refused.
+   * Returns whether a site is down or has returned within the last minute. Reads should then wait
+   * for a backlog to drain instead of being refused.
    */
   boolean isRecovering();
 }

@@ -8,14 +8,14 @@ import io.cellgate.core.topology.Topology;
 import io.cellgate.router.cluster.ShardRoute.Rank;
 import java.util.List;
 
-/** Detects that a site was lost or has returned, after which clients move between routers. */
+/** Detects that a site is down or has just returned, so that other routers have its clients. */
 final class SiteLossDetector {
   private static final long CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
 
   /** A shorter silence of a site's copies is a stall, which overload itself can cause. */
   private static final int CHECKS_PER_CHANGE = 5;
 
-  /** Long enough for clients to reconnect, and for the JVMs to compile the new paths. */
+  /** Long enough for clients to move back, and for restarted JVMs to compile their code. */
   private static final long RECOVERY_NANOS = SECONDS.toNanos(60);
 
   private final Topology topology;
@@ -35,7 +35,7 @@ final class SiteLossDetector {
     this.recoveryEndNanoTime = nanoTime;
   }
 
-  /** Examines {@code routes}, and returns whether a site was recently lost or has just returned. */
+  /** Examines {@code routes}, and returns whether a site is down or has just returned. */
   boolean checkRecovery(List<ShardRoute> routes, long now) {
     if (now - nextCheckNanoTime >= 0) {
       nextCheckNanoTime = now + CHECK_INTERVAL_NANOS;
@@ -46,6 +46,8 @@ final class SiteLossDetector {
         } else if (++differingCheckCounts[site] == CHECKS_PER_CHANGE) {
           differingCheckCounts[site] = 0;
           isReachable[site] = !isReachable[site];
+        }
+        if (!isReachable[site]) {
           recoveryEndNanoTime = now + RECOVERY_NANOS;
         }
       }

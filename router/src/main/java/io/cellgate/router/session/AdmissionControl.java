@@ -15,26 +15,30 @@ import org.jspecify.annotations.Nullable;
  * the time in which each batch admits work. See journal/overload.md.
  */
 final class AdmissionControl {
-  /**
-   * Long batches cost less per request, so a shorter budget refuses load that the loop could serve.
-   */
-  private static final long BATCH_BUDGET_NANOS = MILLISECONDS.toNanos(50);
+  /** Long batches cost less per request, so only longer ones than this are a sign of overload. */
+  private static final long LONG_BATCH_NANOS = MILLISECONDS.toNanos(50);
+
+  /** Under overload, batches must be short, because a refusal too waits for its batch. */
+  private static final long BATCH_BUDGET_NANOS = MILLISECONDS.toNanos(25);
 
   /**
    * When refusals alone fill a batch, this part of it still admits work, so writes never starve.
    */
   private static final int MIN_ADMITTED_SHARE_DIVISOR = 4;
 
-  /** A loop whose batches all exceed the budget for this long is not just absorbing a burst. */
+  /** A loop that runs long batches for this long is not just absorbing a burst. */
   private static final long BURST_NANOS = SECONDS.toNanos(2);
 
-  /** Overload ends once no batch has exceeded the budget for this long. */
+  /** Even an overloaded loop runs a few short batches between its long ones. */
+  private static final long MAX_LONG_BATCH_GAP_NANOS = MILLISECONDS.toNanos(100);
+
+  /** Overload ends once no request has been refused for this long. */
   private static final long OVERLOAD_END_NANOS = MILLISECONDS.toNanos(500);
 
   /** So few requests are not a queue, however long they take: a bulk INSERT exceeds the budget. */
   private static final int MIN_ADMITTED_COUNT = 8;
 
-  /** The budgets while the cluster recovers from a site's loss or return. Writes are shed first. */
+  /** The budgets while a site is down or has just returned. Writes are shed first. */
   private static final long RECOVERY_WRITE_BUDGET_NANOS = MILLISECONDS.toNanos(500);
 
   private static final long RECOVERY_READ_BUDGET_NANOS = SECONDS.toNanos(2);
@@ -45,6 +49,7 @@ final class AdmissionControl {
   private int batchRequestCount;
   private long batchStartNanoTime;
   private long lastLongBatchNanoTime;
+  private long lastExcessNanoTime;
   private long backlogNanos;
   private long budgetNanos;
   private boolean isOverloaded;
@@ -59,11 +64,12 @@ final class AdmissionControl {
     if (++batchRequestCount == 1) {
       // Tasks run after all ready connections have been read.
       batchStartNanoTime = loop.nanoTime();
-      isOverloaded &= batchStartNanoTime - lastLongBatchNanoTime < OVERLOAD_END_NANOS;
+      isOverloaded &= batchStartNanoTime - lastExcessNanoTime < OVERLOAD_END_NANOS;
       loop.execute(finishBatchTask);
     } else if (isOverloaded
         && batchRequestCount > MIN_ADMITTED_COUNT
         && loop.nanoTime() - batchStartNanoTime > getBudgetNanos(writes)) {
+      lastExcessNanoTime = loop.nanoTime();
       return ClusterError.OVERLOADED.toException("Refused: the router is overloaded");
     }
     return null;
@@ -81,13 +87,18 @@ final class AdmissionControl {
     long now = loop.nanoTime();
     long durationNanos = now - batchStartNanoTime;
     budgetNanos = Math.max(BATCH_BUDGET_NANOS, durationNanos / MIN_ADMITTED_SHARE_DIVISOR);
-    if (durationNanos <= BATCH_BUDGET_NANOS) {
-      backlogNanos = 0;
+    if (durationNanos <= LONG_BATCH_NANOS) {
       return;
     }
+    if (batchStartNanoTime - lastLongBatchNanoTime > MAX_LONG_BATCH_GAP_NANOS) {
+      backlogNanos = 0;
+    }
+    lastLongBatchNanoTime = now;
     // One long pause, of the collector or the whole process, is not overload.
     backlogNanos += Math.min(durationNanos, BURST_NANOS / 4);
-    isOverloaded |= backlogNanos >= BURST_NANOS;
-    lastLongBatchNanoTime = now;
+    if (backlogNanos >= BURST_NANOS) {
+      isOverloaded = true;
+      lastExcessNanoTime = now;
+    }
   }
 }

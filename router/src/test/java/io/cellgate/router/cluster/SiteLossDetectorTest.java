@@ -28,12 +28,11 @@ class SiteLossDetectorTest {
   }
 
   @Test
-  void lossAndReturnEachStartALimitedRecovery() {
+  void recoveryLastsFromALossUntilAMinuteAfterTheReturn() {
     assertThat(checkForMillis(1200, "b0", "b1")).isTrue();
-    assertThat(checkForMillis(59_000, "b0", "b1")).isTrue();
-    assertThat(checkForMillis(2000, "b0", "b1")).isFalse();
-    assertThat(checkForMillis(1200)).isTrue();
-    assertThat(checkForMillis(61_000)).isFalse();
+    assertThat(checkForMillis(600_000, "b0", "b1")).isTrue();
+    assertThat(checkForMillis(60_000)).isTrue();
+    assertThat(checkForMillis(2000)).isFalse();
   }
 
   @Test

@@ -21,7 +21,7 @@ class AdmissionControlTest {
       assertThat(runBatch(50, 5)).isEqualTo(50);
     }
     assertThat(runBatch(50, 5)).isEqualTo(13);
-    assertThat(runBatch(50, 5)).isEqualTo(11);
+    assertThat(runBatch(50, 1)).isEqualTo(26);
     assertThat(runBatch(5, 5)).isEqualTo(5);
   }
 
@@ -41,6 +41,24 @@ class AdmissionControlTest {
       assertThat(runBatch(8, 300)).isEqualTo(8);
     }
     assertThat(runBatch(20, 300)).isEqualTo(8);
+  }
+
+  @Test
+  void shortBatchesBetweenLongOnesDoNotHideOverload() {
+    for (int batch = 0; batch < 8; batch++) {
+      runBatch(50, 5);
+      runBatch(2, 5);
+    }
+
+    assertThat(runBatch(50, 5)).isEqualTo(8);
+  }
+
+  @Test
+  void separateBurstsDoNotAddUp() {
+    for (int burst = 0; burst < 20; burst++) {
+      assertThat(runBatch(50, 5)).isEqualTo(50);
+      loop.advanceTime(MILLISECONDS.toNanos(150));
+    }
   }
 
   @Test
