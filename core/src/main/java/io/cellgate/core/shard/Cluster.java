@@ -35,8 +35,9 @@ public interface Cluster {
   @Nullable String findCopyId(int shard, boolean primary);
 
   /**
-   * Returns whether a site is down or has returned within the last minute. Reads should then wait
-   * for a backlog to drain instead of being refused.
+   * Returns whether a site is down, or within the last minute a site has returned or a copy in this
+   * site has stopped or started. Reads should then wait for a backlog to drain instead of being
+   * refused.
    */
   boolean isRecovering();
 }

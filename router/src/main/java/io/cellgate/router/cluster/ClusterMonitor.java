@@ -44,7 +44,7 @@ public final class ClusterMonitor {
   private final int[] copyIndexByNode;
   private final @Nullable SiteTracker tracker;
   private final List<FailoverListener> failoverListeners = new CopyOnWriteArrayList<>();
-  private final SiteLossDetector siteLossDetector;
+  private final RecoveryDetector recoveryDetector;
   private long updateCount;
   private volatile List<ShardRoute> routes;
   private volatile long siteCut;
@@ -74,7 +74,7 @@ public final class ClusterMonitor {
             .mapToInt(node -> topology.getCopies(node.shard()).indexOf(node))
             .toArray();
     this.routes = computeRoutes();
-    this.siteLossDetector = new SiteLossDetector(topology, loop.nanoTime());
+    this.recoveryDetector = new RecoveryDetector(topology, spec.site(), loop.nanoTime());
     this.tracker =
         topology.getTrackers(spec.site()).contains(spec)
             ? new SiteTracker(topology, spec.site(), loop, network, clock, this::recordReport)
@@ -168,7 +168,7 @@ public final class ClusterMonitor {
     if (previousCut == 0 && siteCut > 0) {
       loop.schedule(FIRST_REPORTS_NANOS, () -> hasAllReports = true);
     }
-    isRecovering = siteLossDetector.checkRecovery(routes, loop.nanoTime());
+    isRecovering = recoveryDetector.checkRecovery(routes, loop.nanoTime());
     reportFailovers();
     if (tracker != null) {
       tracker.publish();

@@ -38,7 +38,7 @@ final class AdmissionControl {
   /** So few requests are not a queue, however long they take: a bulk INSERT exceeds the budget. */
   private static final int MIN_ADMITTED_COUNT = 8;
 
-  /** The budgets while a site is down or has just returned. Writes are shed first. */
+  /** The budgets while the cluster is recovering. Writes are shed first. */
   private static final long RECOVERY_WRITE_BUDGET_NANOS = MILLISECONDS.toNanos(500);
 
   private static final long RECOVERY_READ_BUDGET_NANOS = SECONDS.toNanos(2);

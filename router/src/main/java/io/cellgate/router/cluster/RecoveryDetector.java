@@ -8,8 +8,11 @@ import io.cellgate.core.topology.Topology;
 import io.cellgate.router.cluster.ShardRoute.Rank;
 import java.util.List;
 
-/** Detects that a site is down or has just returned, so that other routers have its clients. */
-final class SiteLossDetector {
+/**
+ * Detects the periods in which a site has more load or less capacity than usual: a site is down or
+ * has just returned, or a copy in this site has just stopped or started.
+ */
+final class RecoveryDetector {
   private static final long CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
 
   /** A shorter silence of a site's copies is a stall, which overload itself can cause. */
@@ -19,26 +22,34 @@ final class SiteLossDetector {
   private static final long RECOVERY_NANOS = SECONDS.toNanos(60);
 
   private final Topology topology;
+  private final String localSite;
 
   /** By site. A router starts with none reachable, so its own start is a recovery too. */
   private final boolean[] isReachable;
 
   private final int[] differingCheckCounts;
+  private long unusableLocalCopyCount;
   private long nextCheckNanoTime;
   private long recoveryEndNanoTime;
 
-  SiteLossDetector(Topology topology, long nanoTime) {
+  RecoveryDetector(Topology topology, String localSite, long nanoTime) {
     this.topology = topology;
+    this.localSite = localSite;
     this.isReachable = new boolean[topology.getSites().size()];
     this.differingCheckCounts = new int[isReachable.length];
     this.nextCheckNanoTime = nanoTime;
     this.recoveryEndNanoTime = nanoTime;
   }
 
-  /** Examines {@code routes}, and returns whether a site is down or has just returned. */
+  /** Examines {@code routes}, and returns whether such a period is in progress. */
   boolean checkRecovery(List<ShardRoute> routes, long now) {
     if (now - nextCheckNanoTime >= 0) {
       nextCheckNanoTime = now + CHECK_INTERVAL_NANOS;
+      long unusableCount = countUnusableLocalCopies(routes);
+      if (unusableCount != unusableLocalCopyCount) {
+        unusableLocalCopyCount = unusableCount;
+        recoveryEndNanoTime = now + RECOVERY_NANOS;
+      }
       int[] margins = computeReachableMargins(routes);
       for (int site = 0; site < margins.length; site++) {
         if ((margins[site] >= 0) == isReachable[site]) {
@@ -53,6 +64,20 @@ final class SiteLossDetector {
       }
     }
     return now - recoveryEndNanoTime < 0;
+  }
+
+  private long countUnusableLocalCopies(List<ShardRoute> routes) {
+    long count = 0;
+    for (int shard = 0; shard < routes.size(); shard++) {
+      List<NodeSpec> copies = topology.getCopies(shard);
+      for (int index = 0; index < copies.size(); index++) {
+        if (copies.get(index).site().equals(localSite)
+            && routes.get(shard).getRank(index, 0) == Rank.UNUSABLE) {
+          count++;
+        }
+      }
+    }
+    return count;
   }
 
   /** Returns, by site, the number of reachable copies less the number of other copies. */

@@ -11,14 +11,15 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-class SiteLossDetectorTest {
+class RecoveryDetectorTest {
   private static final List<NodeSpec> COPIES =
       Stream.of("a0", "a1", "b0", "b1", "c0")
           .map(id -> new NodeSpec(id, id.substring(0, 1), 0, "localhost", 0))
           .toList();
 
-  private final SiteLossDetector detector =
-      new SiteLossDetector(new Topology(1, 1, COPIES, List.of()), 0);
+  private final RecoveryDetector detector =
+      new RecoveryDetector(new Topology(1, 1, COPIES, List.of()), "a", 0);
+  private Rank faultRank = Rank.SILENT;
   private long nowMillis;
 
   @BeforeEach
@@ -48,11 +49,22 @@ class SiteLossDetectorTest {
     assertThat(checkForMillis(5000, "b0")).isFalse();
   }
 
+  @Test
+  void stopAndStartOfALocalCopyEachStartALimitedRecovery() {
+    faultRank = Rank.UNUSABLE;
+
+    assertThat(checkForMillis(1000, "b0")).isFalse();
+    assertThat(checkForMillis(59_000, "a0")).isTrue();
+    assertThat(checkForMillis(2000, "a0")).isFalse();
+    assertThat(checkForMillis(59_000)).isTrue();
+    assertThat(checkForMillis(2000)).isFalse();
+  }
+
   /** Returns the result of the last check. */
-  private boolean checkForMillis(long millis, String... silentIds) {
+  private boolean checkForMillis(long millis, String... faultedIds) {
     List<ShardRoute.Copy> copies =
         COPIES.stream()
-            .map(copy -> List.of(silentIds).contains(copy.id()) ? Rank.SILENT : Rank.LOCAL_REPLICA)
+            .map(copy -> List.of(faultedIds).contains(copy.id()) ? faultRank : Rank.LOCAL_REPLICA)
             .map(rank -> new ShardRoute.Copy(1, rank, rank))
             .toList();
     boolean isRecovering = false;
