@@ -30,7 +30,7 @@ options in each site of one run: two cores per site, 11,000 or 14,000 reads/s, t
 | ZGC in the load generator | | | Worse p99 on its two cores |
 
 Routers get both no traps and less inlining, since the two together cost little more than either. Nodes get only less inlining: their
-compilers already run at nice 10, and loops over rows need traps to drop their range checks. C1 alone would slow every
+compilers ran at nice 10 during these measurements, and loops over rows need traps to drop their range checks. C1 alone would slow every
 scan and export for as long as the process runs.
 
 The price is about a tenth of a warm router's CPU. We pay it because capacity is planned for the minute after a site loss, and
