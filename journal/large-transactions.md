@@ -69,7 +69,8 @@ One run each on the same machine, in the moderate configuration with a warmup of
   948 ms old with them and 857 ms without.
 - A machine with 14 to 32% steal time had 6 and 2 elections with fragments but before the last two changes, and collections of up to 600 ms.
 - No simulated failover cut a fragmented command short, since 1 MiB messages always held all of it: `fragments-outlive-term` survived 3,000
-  seeds. With messages of 256 bytes it is caught. No seed installs a state during an eviction, so `StateTransferTest` does.
+  seeds. With messages of 256 bytes it was caught, but a later commit's 5,000 seeds missed it again, so `FragmentScenarioTest` scripts that failover.
+  No seed installs a state during an eviction, so `StateTransferTest` does.
 
 ## What is left
 

@@ -45,6 +45,7 @@ import org.junit.jupiter.api.BeforeEach;
 abstract class Scenario {
   static final Row X = new Row(0, 0);
   static final Row Y = new Row(1, 0);
+  private static final ClusterConfig DEFAULT_CONFIG = ClusterConfig.createDefault(2);
 
   final Scheduler scheduler = new Scheduler(null);
   final Simulation simulation;
@@ -52,7 +53,10 @@ abstract class Scenario {
   private final List<Cancellable> faults = new ArrayList<>();
 
   Scenario() {
-    this(createConfig());
+    this(
+        createConfig(
+            DEFAULT_CONFIG.nodeLimits().maxEntryBytes(),
+            DEFAULT_CONFIG.replication().messageBytes()));
   }
 
   Scenario(ClusterConfig config) {
@@ -64,25 +68,24 @@ abstract class Scenario {
    * Keeps no old log and forgets outcomes early, so that seconds of outage cross both limits. A
    * frozen cut is copied one key at a time.
    */
-  private static ClusterConfig createConfig() {
-    ClusterConfig config = ClusterConfig.createDefault(2);
-    ReplicationOptions log = config.replication();
-    NodeLimits limits = config.nodeLimits();
-    return config.withLimits(
+  static ClusterConfig createConfig(int maxEntryBytes, int messageBytes) {
+    ReplicationOptions log = DEFAULT_CONFIG.replication();
+    NodeLimits limits = DEFAULT_CONFIG.nodeLimits();
+    return DEFAULT_CONFIG.withLimits(
         new ReplicationOptions(
             log.idleIntervalNanos(),
             log.failbackDelayNanos(),
             1 << 10,
             0,
             log.cachedBytes(),
-            log.messageBytes(),
+            messageBytes,
             log.catchUpBytesPerSecond()),
         new NodeLimits(
             limits.historyNanos(),
             limits.maxPinnedHistoryNanos(),
             limits.historyBytes(),
             limits.maxTransactionBytes(),
-            limits.maxEntryBytes(),
+            maxEntryBytes,
             limits.maxWaitingReads(),
             limits.maxFrozenCuts(),
             SECONDS.toNanos(2),
