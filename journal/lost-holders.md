@@ -60,6 +60,9 @@ the receiver also served that site's reads. Three cuts of 518 MB were copied in 
 
 No request was refused. Why the copying periods were faster is not known; the figures show only that no cost is visible on a machine with idle cores.
 
+A 33-minute run of seed 180, which would have reached those faults, never started: `verify` refused to overwrite the first run's history file, and
+that was noticed only when the time for it was over.
+
 `copy-skips-key` first survived 300 seeds. The chunk size was derived from the memory limit, and a simulated shard fitted into one chunk.
 It is now a limit of its own, which most seeds set to 16 bytes.
 
