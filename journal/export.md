@@ -54,6 +54,8 @@ buffer, and blocks above 4 KiB. No one of them can double the rate.
 The first runs also showed SHA-256 at 9% of a worker, as Java code on a processor with SHA instructions. The startup cache was keeping hot
 methods at the C1 tier in every process, which has since been fixed.
 
+[export-rate.md](export-rate.md) continues this with a new Parquet writer.
+
 ## The long hold, and holding back version cleanup
 
 The setup and results are in docs/export.md: 2 shards of 3.1 GB, 390 writes/s each, 31 minutes. That run used a build from before the startup

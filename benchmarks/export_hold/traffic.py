@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Sends open-loop point reads or transfers, and appends one line per request to OUTPUT/KIND.csv.
+"""Sends open-loop requests of one kind, and appends one line per request to OUTPUT/KIND.csv.
 
 A line has the request's id, its intended start as Unix time, and its latency in seconds, which is
 infinite if it failed.
@@ -13,7 +13,7 @@ import random
 import sys
 import time
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, as_completed
 from pathlib import Path
 from typing import TextIO
 
@@ -48,7 +48,16 @@ def transfer_money(cursor: Cursor, request_id: int, row_count: int) -> None:
     cursor.execute("COMMIT")
 
 
-REQUESTS = {"reads": read_account, "transfers": transfer_money}
+def rewrite_profiles(cursor: Cursor, _request_id: int, row_count: int) -> None:
+    """Changes 100 accounts: enough volume for compaction to reach the last level."""
+    first_id = random.randrange(row_count)
+    cursor.execute(
+        "UPDATE accounts SET profile = CONCAT(SUBSTRING(profile, 2), 'x')"
+        f" WHERE id BETWEEN {first_id} AND {first_id + 99}"
+    )
+
+
+REQUESTS = {"reads": read_account, "transfers": transfer_money, "rewrites": rewrite_profiles}
 
 
 def send_requests(
@@ -81,8 +90,12 @@ def main() -> None:
         (options.output / f"{options.kind}.csv").open("a", buffering=1) as log,
         ThreadPoolExecutor(CONNECTION_COUNT) as pool,
     ):
-        for index in range(CONNECTION_COUNT):
+        senders = [
             pool.submit(send_requests, options, index, request_ids, log)
+            for index in range(CONNECTION_COUNT)
+        ]
+        for sender in as_completed(senders):
+            print("A connection stopped:", repr(sender.exception()), file=sys.stderr)
 
 
 if __name__ == "__main__":
