@@ -44,6 +44,7 @@ An allocation profile and a log of tasks above 50 ms showed what remained.
 | Moving 100,000 rows into RocksDB was one task | An eviction above 1 MiB is written on another thread, and leaves memory 2,048 versions at a time |
 | Releasing 100,000 locks was one task, before RESOLVE could be sent | 4,096 per task |
 | Five of six "elections" in one run were planned transfers. A commit of a second's entries at once made the primary take itself for a slow applier | The lag must last for ten maintenance runs |
+| The forced collection of the old generation fell on every commit, on all 15 nodes within 1.5 s | It waits while the old generation grows by over 4 MiB a second, up to three times its limit. The longest pause was 399, 484 and 526 ms in three runs without this, and 188 to 393 ms in five with it |
 
 Two alternatives were reasoned and not built:
 
@@ -63,16 +64,25 @@ One run each on the same machine, in the moderate configuration with a warmup of
 | 20 MB value | Before | 4.2, 1.4 and 0.8 s | 1 | 1.11 s |
 | | After | 2.0, 1.3, 0.6 and 0.6 s | 0 | 0.88 s |
 
+Three later runs of each on another machine, at commit 877ae24, had no election or refusal either, but **missed the 1 s limit on the site cut**:
+1.59, 1.16 and 1.60 s for the UPDATE, and 1.06, 0.99 and 1.67 s for the value. That build also had other batch timing and compiler options,
+so I cannot say how much is the machine. Two UPDATE runs with 20 to 22% steal time had no election.
+
 ## What failed
 
 - Transparent huge pages made a first touch 5 times cheaper (0.7 against 3.2 to 4.2 µs per 4 KiB), and changed nothing here: the site cut was
   948 ms old with them and 857 ms without.
-- A machine with 14 to 32% steal time had 6 and 2 elections with fragments but before the last two changes, and collections of up to 600 ms.
+- A machine with 14 to 32% steal time had 6 and 2 elections with fragments but before the last three changes, and collections of up to 600 ms.
 - No simulated failover cut a fragmented command short, since 1 MiB messages always held all of it: `fragments-outlive-term` survived 3,000
   seeds. With messages of 256 bytes it was caught, but a later commit's 5,000 seeds missed it again, so `FragmentScenarioTest` scripts that failover.
   No seed installs a state during an eviction, so `StateTransferTest` does.
+- A window of 16 MiB per follower instead of 4 is untested: its only run had 22% steal time.
 
 ## What is left
+
+The site cut waits from the PREPARE to the RESOLVE. In an instrumented run a PREPARE of 13 MB took 0.6 to 1.4 s to be applied, with 15 nodes doing
+so on six cores, and its RESOLVE 0.1 to 0.6 s. Much of that is the first touch of a growing heap: a young collection took 1 to 2 ms into
+memory that had been used before, and 30 to 120 ms into new memory. Streaming the rows before the PREPARE would take this out of the time in doubt.
 
 Encoding a command and decoding it are single tasks, of 60 to 200 ms for 100,000 rows on a shared core, and the collector copies six objects
 per row on every copy. Other writes to the shard wait behind the fragments, about 400 ms for 20 MB at 4 MiB per round trip.

@@ -41,8 +41,13 @@ PREPARE is applied, for those elsewhere. A shard with a recent entry sends neith
 
 ## Result
 
-One run on new JVMs and 8 cores had a p99 of 24.0 ms for a writer in the primaries' site and 8.2 ms for one elsewhere, with a p50 of 3.3 to
-3.5 ms. The lookup and the closures were not measured separately.
+| Writer | Before: p50, p99 ms | After |
+|---|---|---|
+| In the primaries' site | 23 to 24, 46 to 49 | 1.9 to 4.1, 10 to 24 |
+| In another site | 43 to 45, 65 to 68 | 1.6 to 3.3, 3.0 to 13 |
+
+Before is three runs on a busy 32-core machine, and after is five runs on three 8-core machines, so they were not alternated. The script now
+also reads the rows of both shards. The lookup and the closures were not measured separately, nor was the closures' CPU.
 
 The simulator's planted faults `lookup-assumes-prepare`, `lookup-keeps-floor` and `scan-skips-committed-prepare` are all caught within
-104 seeds. In 20,000 seeds, 146,861 lookups found a commit.
+144 seeds. In 20,000 seeds, 146,861 lookups found a commit.
