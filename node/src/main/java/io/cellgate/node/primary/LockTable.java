@@ -7,14 +7,19 @@ import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.transport.Connection;
 import io.cellgate.transport.protocol.TransactionId;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Exclusive key locks, granted in arrival order. They last for one primary term. */
+/**
+ * Exclusive key locks, for one primary term. The oldest waiting transaction is granted first: it is
+ * the likeliest to hold other locks, and one order on all shards makes fewer deadlocks.
+ */
 final class LockTable {
   static final int MAX_RELEASES_PER_STEP = 4096;
 
@@ -38,9 +43,15 @@ final class LockTable {
     }
   }
 
+  private record Waiter(Owner owner, long sequence) {}
+
+  private static final Comparator<Waiter> GRANT_ORDER =
+      Comparator.<Waiter, TransactionId>comparing(waiter -> waiter.owner().id)
+          .thenComparingLong(Waiter::sequence);
+
   private static final class Lock {
     Owner holder;
-    @Nullable LinkedHashMap<Owner, Runnable> waiters;
+    @Nullable NavigableMap<Waiter, Runnable> waiters;
 
     Lock(Owner holder) {
       this.holder = holder;
@@ -49,6 +60,7 @@ final class LockTable {
 
   private final Map<ByteKey, Lock> locks = new HashMap<>();
   private final Consumer<Runnable> scheduleStep;
+  private long lastSequence;
 
   LockTable(Consumer<Runnable> scheduleStep) {
     this.scheduleStep = scheduleStep;
@@ -67,11 +79,12 @@ final class LockTable {
   Cancellable enqueue(byte[] key, Owner owner, Runnable onGranted) {
     Lock lock = requireNonNull(locks.get(new ByteKey(key)));
     if (lock.waiters == null) {
-      lock.waiters = new LinkedHashMap<>();
+      lock.waiters = new TreeMap<>(GRANT_ORDER);
     }
-    Map<Owner, Runnable> waiters = lock.waiters;
-    waiters.put(owner, onGranted);
-    return () -> waiters.remove(owner);
+    Map<Waiter, Runnable> waiters = lock.waiters;
+    Waiter waiter = new Waiter(owner, ++lastSequence);
+    waiters.put(waiter, onGranted);
+    return () -> waiters.remove(waiter);
   }
 
   @Nullable Owner findHolder(byte[] key) {
@@ -102,11 +115,11 @@ final class LockTable {
   }
 
   private static @Nullable Lock passToNextWaiter(byte[] key, Lock lock) {
-    Map.Entry<Owner, Runnable> next = lock.waiters == null ? null : lock.waiters.pollFirstEntry();
+    Map.Entry<Waiter, Runnable> next = lock.waiters == null ? null : lock.waiters.pollFirstEntry();
     if (next == null) {
       return null;
     }
-    lock.holder = next.getKey();
+    lock.holder = next.getKey().owner();
     lock.holder.addKey(key);
     next.getValue().run();
     return lock;

@@ -14,6 +14,22 @@ class LockTableTest {
   private final LockTable locks = new LockTable(steps::add);
 
   @Test
+  void grantsTheOldestTransactionFirst() {
+    byte[] key = {1};
+    LockTable.Owner holder = new LockTable.Owner(new TransactionId(2, 1), null);
+    LockTable.Owner younger = new LockTable.Owner(new TransactionId(3, 1), null);
+    LockTable.Owner older = new LockTable.Owner(new TransactionId(1, 1), null);
+    assertThat(locks.tryAcquire(key, holder)).isTrue();
+    locks.enqueue(key, younger, () -> {});
+    locks.enqueue(key, older, () -> {});
+
+    locks.releaseAll(holder);
+    assertThat(locks.findHolder(key)).isSameAs(older);
+    locks.releaseAll(older);
+    assertThat(locks.findHolder(key)).isSameAs(younger);
+  }
+
+  @Test
   void manyLocksAreReleasedInStepsAndPassedToTheirWaiters() {
     LockTable.Owner holder = new LockTable.Owner(new TransactionId(1, 1), null);
     LockTable.Owner waiter = new LockTable.Owner(new TransactionId(2, 1), null);
