@@ -22,12 +22,11 @@ two at a moderate rate for latency. `ResilienceScenarioTest` checks the same lim
 - The client sized its carrier threads from the base rate, so an overload run measured the client.
 - A verdict passed when its reference latency was infinite.
 
-## Unexplained
+## Runs that were saturated before their fault
 
-The peak runs with the 100 ms budget were mostly saturated before their fault, and their control refused 33,205 requests,
-although the same rate had left headroom ten minutes earlier. One machine with the same code and a 50 ms budget answered
-35,500 reads/s meanwhile, which suggests busy hosts. A regression between the two builds is not excluded: alternate them on a
-quiet machine.
+Some peak runs were saturated before their fault, and we suspected a regression. The cause was the [JIT compiler](jit-compilation.md)
+on a slow host. One virtual machine answered 50,000 reads/s, and half an hour later, at 25% steal time, was saturated at 11,000. So each
+machine now measures its own capacity with `benchmarks/measure-capacity` before its runs, and each run reports its steal time.
 
 ## Each defence switched off
 
@@ -43,6 +42,27 @@ quiet machine.
 | The transfer gate | `rolling-restart` | 2 writes rolled back | 0 |
 
 The second and fourth bite only weakly: nodes tell routers their floor, and routers prefer the copy with the shorter queue.
+
+The later defences, with one core per site, 16,000 reads/s and site b killed. One run each:
+
+| Defence | Off | On |
+|---|---|---|
+| Accepting many connections per pass | 7,275 logins timed out, and the probe's write took 31 s | None; 3.0 s |
+| Queueing during a recovery | 44,724 reads refused or failed, on another machine with 9% steal time | 0 |
+| The JIT options | Median per-second p99 of 3.8 s, but writes resumed in 1.7 s | 1.2 s; 3.0 s |
+
+Simulated time gives the same evidence without noise. Each of these switches fails a test of `ResilienceScenarioTest`. Two of the tests
+were added because no test failed.
+
+| Switch | Test that fails |
+|---|---|
+| `hold-back`, `failover-notice` | `noReadWaitsThroughASiteLossAndWritesResume` |
+| `hold-back-limit` | `shardWithoutAQuorumStopsHoldingTheSiteCutBack` (added) |
+| `lag-detection` | `laggingOnlyCopyOfASiteHoldsNoReadBack` (added) |
+| `hedging` | `readsAvoidAPausedReplicaWithinASecond` |
+| `transfer-gate` | `drainingASiteRollsBackNoTransaction` |
+
+`primary-slices` was not run switched off; [site loss at peak](site-loss-at-peak.md) has the runs before and after it.
 
 The hot row has no switch: its defence, passing locks on at append, is the commit protocol. Waiting reads have none
 either, as they hold no thread by construction. The token scenario did find a cost: 10,000 waiting reads each ran a timer

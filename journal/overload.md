@@ -21,7 +21,7 @@ One core per site, 3 shards, 40,000 reads/s offered against a capacity of about 
 |---|---|---|
 | Refuse every new statement after 10 ms of a batch | 6,722 | 65,867 in 25 s |
 | Also answer cache hits, and admit for at least a quarter of a batch | 20,558 | 0 in 60 s |
-| The same with a budget of 50 ms and a burst of 2 s (chosen) | 35,492, on a faster machine | 0 in 60 s |
+| The same with a budget of 50 ms and a burst of 2 s | 35,492, on a faster machine | 0 in 60 s |
 | The same with 100 ms | 25,841, on a machine saturated at 8,000 beforehand | 299,640 in 60 s |
 | No admission control | 26,326 | 750,565 in 60 s; read p99 still 9.3 s, 2 s after the load dropped |
 
@@ -47,10 +47,28 @@ point reads. About 970 writes/s were saved of 2,500 offered, where the capacity 
 - **The node's read queue** took a stall of the process for a standing queue, and refused 24 reads during a large UPDATE.
   A gap of 100 ms between slices now restarts its burst allowance.
 
+## A second round, on a faster build
+
+60,000 reads/s offered for 20 or 30 s. The machines' saturated throughput was 50,000 to 58,000 when they were quiet.
+
+| Budget, least share of a batch | Steal time | Goodput, reads/s | Client timeouts | Clients' backlog |
+|---|---|---|---|---|
+| 50 ms, a quarter | 1% | 57,718 | 1,592 | Grew to 9 s and stayed |
+| 10 ms, an eighth | 4% | 46,494 | 0 | Grew to 7 s, then fell |
+| The same, and short batches no longer reset the burst | 8% | 33,163 | 0 | Grew to 5 s, then fell |
+| 25 ms, a quarter (chosen) | 25% | 5,037 | 936,463 | Over the 10 s timeout |
+| No admission control | 16% | 8,088 | 1,251,162 | Over the 10 s timeout |
+
+The last two ran at several times their machine's capacity, and rank nothing. The chosen values lie between the first and the third row;
+that is a judgement, not a measured optimum. Two faults were clear, though. One short batch reset the 2 s burst, so shedding began up to 14 s
+late. And overload ended as soon as shedding had made the batches short; it now ends after 500 ms without a refusal.
+
+We kept 50 ms as the sign of overload. A closed-loop client with 1,000 connections per thread would cause batches of about 20 ms, and must not get errors.
+
 ## What is left
 
-Refusals are not quick when hits and refusals alone fill the core: their p99 was 1.1 to 2.7 s from the intended start,
-which includes the wait for a free connection in the client.
+Refusals are not quick at twice capacity. With the cache and batching, an answer costs little more than its system calls, and a refusal
+needs the same ones. The router at most keeps pace, so the backlog of the first 2 s stays in the clients, where it counts towards every
+refusal. A shorter burst would refuse reads in stalls that are not overload. A real fix must keep requests from being sent, in the client or a load balancer.
 
-A site loss at peak still refuses reads for a while. We suspect recompilation on the new code paths and the arriving
-clients' logins, but did not profile it.
+[Site loss at peak](site-loss-at-peak.md) says when admission control queues instead of refusing.
