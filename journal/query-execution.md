@@ -94,12 +94,12 @@ from virtual machines with 8 cores that ran the whole cluster.
 
 ### What the design requires
 
-An autocommit INSERT of 2,000 orders takes 156 to 162 ms, against MariaDB's 26 to 31 ms.
+Before change 8, an autocommit INSERT of 2,000 orders took 156 to 162 ms, against MariaDB's 26 to 31 ms.
 
 | Part | ms | Required? |
 |---|---|---|
 | PREPARE: to a remote primary, and from it to a quorum | 80 | Yes. This alone is 2.6 to 3 times MariaDB's time |
-| A separate round trip to execute | 40 | No; see below |
+| A separate round trip to execute | 40 | No; see change 8 |
 | Parsing, executing, logging and applying | 36 to 42 | Partly. With `--link-rtt 0ms`, three runs in a new cluster took 39 to 99 ms |
 
 Ten INSERTs per transaction share one PREPARE, and take half the time. INSERTs of 10,000 rows take 40% of the time, although their
@@ -141,11 +141,23 @@ Each saves about a tenth of the CPU. Neither helps one connection, which waits f
 machine. Their effect on point reads under load was not measured. A leaf is freed only when empty, so a history with one key left in
 each leaf uses about 350 bytes per key more than it accounts for.
 
+### Change 8: execute and prepare with one request
+
+[The commit protocol](commit-protocol.md#executing-and-preparing-in-one-request) has the design. These are medians of three runs at 100,000
+orders, on different machines and with other changes between the builds. "10 INSERTs per COMMIT" does not use the new path, and so is the control.
+
+| Load | Before: seconds, times MariaDB's | After | Of which round trips |
+|---|---|---|---|
+| 2,000 per INSERT | 8.10, 9.0 | 5.81, 5.5 | 4.0 s |
+| 10,000 per INSERT | 2.75, 2.9 | 2.21, 2.2 | 0.8 s |
+| 8 connections | 1.67, 4.8 | 1.11, 3.6 | 0.6 s |
+| 10 INSERTs per COMMIT | 3.71, 3.7 | 3.93, 3.6 | 2.4 s |
+
+An INSERT of 2,000 orders now takes 116 ms: 80 in round trips and 36 of ours, against MariaDB's 21 in all. In a profile on a busy machine
+the router had about 17 ms of that, spread over parsing, converting and encoding with no method above 9%.
+
 ### Not built
 
-- **PREPARE with the last batch** would save 40 of 160 ms. But one shard could then be prepared while another waits for a lock or for
-  memory, and a prepared transaction holds back the site cut for all readers, and forwards no deadlock probes. It needs an attempt
-  that never waits, an abort and a retry, which is a change to the commit protocol.
 - **Indexing recent versions only on the first read** would spare the copies that serve none, but that read, or a failover, would
   index 7 s of writes at once.
 - **Sharing the PREPARE record's bytes with its versions** would double the history limit for wide rows.
@@ -163,6 +175,7 @@ each leaf uses about 350 bytes per key more than it accounts for.
 - **Scans on remote primaries** are still 10 times slower than on local replicas. Running several pages per request,
   yielding between them, would remove the round trips without longer stalls.
 - **Scans cost 0.8 to 2 µs of CPU per row**, 3 to 5 times MariaDB's. For COUNT(*), RocksDB had 38% of a node's samples
-  and the JVM's native code, mostly JNI array calls, 18%; compiled Java had 26%. The next step is a cursor that returns many
-  rows per JNI call.
+  and the JVM's native code, mostly JNI array calls, 18%; compiled Java had 26%. Copying short keys and values through one
+  buffer took a bare scan from 245 to 192 ns per row (a direct buffer: 221; no value at all: 148). Its effect on whole queries was not
+  isolated. The next step is a cursor that returns many rows per JNI call, which needs native code.
 - The router does not fetch the next pages while it sorts the current ones.
