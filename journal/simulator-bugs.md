@@ -78,3 +78,20 @@ validation. See `commit-protocol.md`. `writerThatLostALockDoesNotSeeHalfOfTheNex
 
 Seed 12 with 256 shards: during a long outage, one router ran over 100,000 events in a second. Each waiting call of each
 256-shard read had its own timer. Calls now share one timer per 4 ms.
+
+## Locks granted in arrival order collapsed under a backlog (overload)
+
+Seed 55394, the only failure of the first 55,870. `Liveness`: a transaction had no answer 30 s after the load had stopped.
+
+The first guess was a lost wake-up or an undetected deadlock. The trace showed neither. Some hundred transactions had queued for a few hot keys, and the backlog
+resolved one deadlock at a time, each in about 0.3 s. A transaction that held a lock on one shard waited 7 s on another, behind newer transactions that
+held nothing yet, and each grant tended to close a new cycle. Commits fell from about 5 a second to under 1.
+
+| Option | Verdict |
+|---|---|
+| Probe at once when a lock changes hands | Would save about 75 ms of each 0.3 s, and add probes. Not built |
+| Abort the younger transaction instead of waiting (wound-wait) | No deadlocks, but `UPDATE ... SET quantity = quantity - 1` must queue, not abort. Not built |
+| Grant each lock to the oldest waiter | Chosen. All shards then use one order, and the oldest transaction is next wherever it waits |
+
+With that seed, committed sessions rose from 187 to 483, and deadlock victims fell from 556 to 221. It still builds a backlog, since it offers more than its hot keys can take.
+No transaction starves, because ids grow with time. Test: `LockTableTest.grantsTheOldestTransactionFirst`.
