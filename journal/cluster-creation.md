@@ -21,6 +21,6 @@ Exiting on a checksum failure would leave a local cluster, which has no supervis
 node instead stops its event loop, renames the one directory that holds both log and engine, and starts again in the same
 process as an empty disk. One rename means that a crash cannot pair an old log with a new engine. After three rebuilds it exits.
 
-`LocalClusterIT` covers damage found at start. Damage found while serving was tried once by hand: 64 random bytes in a table
+`LocalClusterIT` covers damage found at start. Damage found while serving was tried once outside the test suite: 64 random bytes in a table
 file of site c's only copy, then a full scan through that site's router. The scan returned the right count, and the node was
 listening again 53 ms after the error.

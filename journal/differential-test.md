@@ -100,7 +100,7 @@ Each run on new seeds found rarer cases, so more remain at about this rate. Mixe
 
 ## Review of the edits that followed the last three mismatches
 
-The test was edited after seeds 20000-21199 failed, and then passed on other seeds. A reviewer who had not written the edits checked them.
+The test was edited after seeds 20000-21199 failed, and then passed on other seeds. The edits were then reviewed independently, by a model that had not written them.
 
 | Edit | Finding | Now |
 |---|---|---|

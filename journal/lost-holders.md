@@ -48,7 +48,7 @@ would need a full copy at the start of each export. It still serves no export, a
 | Planted fault `copy-skips-key` | Seed 23 fails (`ExportCut`) |
 | Two holders of a 258 MB cut killed, 80 ms round trip | Both replacements complete after 32 s, which is the rate limit. An export from the received copy alone had the SHA-256 of one taken before |
 | Seed 180 again, 30 minutes at 80 ms, at 9a9e5f3 | Passed: 120 faults, 92 exports, 87 cuts received. But the faults ran about 30 s later, and the run ended one fault into the three that had lost the cut |
-| Those three faults by hand: 4 shards, 80 ms, site c down at the start, then b wiped, then the holder in a damaged | Before the change: "the frozen cut of shard 3 is gone". After it: c, b and a each received the cut in turn, and the export was exact |
+| Those three faults alone: 4 shards, 80 ms, site c down at the start, then b wiped, then the holder in a damaged | Before the change: "the frozen cut of shard 3 is gone". After it: c, b and a each received the cut in turn, and the export was exact |
 
 The cost to foreground traffic was measured on one 8-core virtual machine, with one shard at 40 ms and 8,000 reads/s. One node of site b was down, so
 the receiver also served that site's reads. Three cuts of 518 MB were copied in 63 to 64 s each, alternating with periods without a copy.

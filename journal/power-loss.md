@@ -4,7 +4,7 @@
 
 The first power-loss run on separate machines lost nothing, but reported `LOW_AVAILABILITY` (64 to 72%) and `LONG_OUTAGE` (37 s).
 It was then repeated with fewer, wider-spaced losses, and passed. That changed the test instead of explaining the failure, so a
-checker who had written neither the system nor that run repeated the original.
+model that had written neither the system nor that run repeated the original.
 
 ## What had to be reconstructed
 
@@ -53,3 +53,20 @@ excusing nothing, and cannot see a slow start, so the same history is also check
 | Until the processes run | 89 to 99%, 1.5 s: passed | 93 to 100%, 2.2 s: passed |
 
 The two histories predate the start time in the header, which was added from the last acknowledgement before a loss, to about 0.5 s.
+
+A second model checked this change. Its verdict was that "until the processes run" is not as strict, since it hides a slow start, so
+"until power returns" is the replacement.
+
+## After the fixes
+
+The JDK now decodes TLS keys, the startup cache is trained with TLS, and a backfill batch splits instead of queueing. The runs measure these
+and other changes together. Each had new machines and, unlike B, a new cluster with short logs.
+
+| Schedule B | `cluster start` | Lock timeouts | Nothing excused | Until power returns | Until the processes run |
+|---|---|---|---|---|---|
+| 2534731 | 10 to 16 s | 1,784 | 59 to 77%, 38.0 s: failed | 72 to 85%, 17.7 s: **failed** | 93 to 100%, 2.2 s |
+| 979d15e | 6 to 13 s | 568 | 70 to 83%, 33.0 s: failed | 86 to 91%, 11.5 s: passed | 94 to 99%, 1.2 s |
+| 29f53d7 | 5 to 9 s | 125 | 78 to 90%, 12.3 s: failed | 87 to 92%, 9.9 s: passed | 96 to 98%, 1.2 s |
+
+At 29f53d7 the cluster had recovered before the last site loss, so only the first two rows lost a site while copies were unverified.
+No run had any other anomaly.
