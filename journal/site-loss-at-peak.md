@@ -22,6 +22,17 @@ Two smaller faults were fixed on the way. A write's 5 s timeout started at its f
 was refused at once by a second failover. And where a site's round trip is a few milliseconds, the fixed hedge delay spent the
 whole retry budget. The delay now rises as the budget falls, which needs no latency histogram.
 
+## Freshness floors that rose without end
+
+After a site returned at 22,500 reads/s, 3,332 read-only transactions were refused as too stale, most of them in the other sites, at a cut only 1 s old.
+The refusals began 4.9 s after a primary moved back, which is the lifetime of a [freshness proof](freshness-proof.md). That primary was cold, so
+cross-shard transactions stayed in doubt for about 1 s, and always overlapped.
+
+A RESOLVE raises the floor of each proof that covers its PREPARE. "Covers" was tested on the floor that earlier RESOLVEs had raised, so each
+transaction brought the next one under an old proof, and all floors followed the newest commit. This is the cascade that rules out a vector of
+log indexes as a cut. A proof now remembers its initial floor: a PREPARE above it was logged after the proof's time, so it was not acknowledged before.
+We found this by reading the code against the timeline, and a unit test shows the cascade.
+
 ## The price of queueing
 
 While a site is down, a real overload of the other two shows as latency and client timeouts instead of 9002, until a batch takes

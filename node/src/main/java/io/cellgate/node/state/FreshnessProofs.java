@@ -19,6 +19,10 @@ public final class FreshnessProofs {
   private static final class Proof {
     final long nanoTime;
     final long index;
+
+    /** The floor before any commit raised it. No later PREPARE precedes {@code nanoTime}. */
+    long initialFloor;
+
     long floor;
 
     Proof(long nanoTime, long index) {
@@ -43,6 +47,7 @@ public final class FreshnessProofs {
   public void advanceTo(long appliedIndex) {
     while (!unapplied.isEmpty() && unapplied.getFirst().index <= appliedIndex) {
       Proof proof = unapplied.removeFirst();
+      proof.initialFloor = highestWritePosition;
       proof.floor = highestWritePosition;
       appendProof(applied, proof);
     }
@@ -62,7 +67,8 @@ public final class FreshnessProofs {
   void recordResolvedCommit(long preparePosition, long commitPosition) {
     recordWrite(commitPosition);
     for (Proof proof : applied.reversed()) {
-      if (proof.floor < preparePosition) {
+      // Comparing the raised floor would let overlapping transactions raise it without end.
+      if (proof.initialFloor < preparePosition) {
         break;
       }
       proof.floor = Math.max(proof.floor, commitPosition);
