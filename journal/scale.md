@@ -120,3 +120,29 @@ Two 2-shard clusters side by side, in cores, with and without TLS: node event lo
 - The lost site's clients waited for their 10 s socket timeout. A failed ping now aborts their requests. That still took 4 s, because
   the driver waits for its timeout again when it closes a silent TLS socket, so the ping has its own timer.
 - A late client aborted the whole run. It now joins the warmup.
+
+### The run
+
+| | First attempt | Second |
+|---|---|---|
+| Cores of all hosts | 600 | 292 |
+| TLS | Yes | No |
+| Reads/s answered of 400,000 | 377,632 | 397,167 |
+| Server cores | 182 | 107 |
+| Packets/s sent by all hosts | about 1,700,000 | 1,000,000 |
+| Reads from a router's cache | 16% | 55% |
+| Staleness p99 | 256 ms | 506 ms |
+
+The fall in cores is not the code's alone: TLS, at 20% in the small test, explains perhaps 18 of the 75, and busier hosts wake threads more cheaply. Staleness got worse. The
+site cut waits for the slowest of 256 shards, and hosts had 53 nodes instead of 25. Reports are also up to 30 ms further apart, although on
+small clusters that changed staleness by less than the noise. I did not separate the two.
+
+I knew that the client with the most frequent key would send 48,000 reads/s against a mean of 33,000, gave it the fastest host, and
+hoped. It timed out at once. Flattening the rates during the run was a late repair, and loaded the other hosts until a second one fell
+behind. The routers' hosts needed more of the cores, and the clients hosts of their own.
+
+An idle router takes 0.38 cores at 256 shards, tracker or not. I found that only afterwards and have no profile; it ranks 1,280 copies
+50 times a second, which is the first suspect.
+
+The remaining cost of nodes is per process: 77 cores in about 2.4 million context switches a second on their hosts. One process per host for many
+copies would share compiled code, caches, packets and fsyncs. It was not built, because each copy is to be its own process.
