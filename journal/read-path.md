@@ -54,8 +54,8 @@ that misses the cache. The same router code costs 14 µs per read when it is nev
 4,700 reads per CPU second at 50,000 reads/s and 7,700 at 120,000 for one build. The compiler fix and io_uring together
 took the second figure to 8,900.
 
-Not tried: moving connections onto as few router threads as the load needs, and holding a loop asleep for a fraction of a
-millisecond to collect requests. The 10 ms budget has room for both.
+Holding a loop asleep to collect requests came later, and showed that wake-ups were a smaller part than I thought: see
+`loop-pacing.md`.
 
 ## Token reads after a cross-shard commit
 
