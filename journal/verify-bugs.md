@@ -95,3 +95,19 @@ faults, but the cut had not: nothing restored a lost holder, and after 7 s no ot
 **Fix.** Holders copy the cut to each site that has none; see [lost-holders.md](lost-holders.md). The check, its timing and its seed are unchanged.
 
 **Tests.** `LostHolderScenarioTest`, and `ExportFaultIT.resumesAfterEveryOriginalHolderWasWiped` on real processes.
+
+## Runs beside the later fast paths
+
+Each commit to the servers' logic was read for ways to break a promise, by a model that had not written it, and none was found. The traffic
+gained large rows, plain inserts and cacheable key lists ([promises.md](promises.md), rows 26 to 31). In one 45 s run the routers counted 1,052
+commits found before their RESOLVE; cache hits rose from 3,394 to 12,603 with the key lists.
+
+| Runs with all kinds of fault | Commits | Result |
+|---|---|---|
+| Seeds 1001 to 1012: 6 min each, 3 shards, 300 operations/s, 80 and 40 ms in turn, on a busy shared machine | 9d3ba58 to c09dbae | All passed |
+| Seed 180, 30 min, 80 ms | 9a9e5f3, 8e5164f | Both passed. The first ended before the three faults above |
+| Seed 140, 30 min, 40 ms; seed 180, 32 min, 80 ms | 29f53d7 | Both passed. Seed 180 had those faults at 1,684 to 1,713 s |
+
+Only seed 1012 includes 0c3301c, which changed how a RESOLVE raises freshness floors after the long runs had started.
+
+Before the export fix, seeds 140 (30 min, 2e9bc28), 81 (30 min, without exports), 240 and 280 (11 min, edd9801) had passed.
