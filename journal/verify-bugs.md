@@ -98,7 +98,7 @@ faults, but the cut had not: nothing restored a lost holder, and after 7 s no ot
 
 ## Runs beside the later fast paths
 
-Each commit to the servers' logic was read for ways to break a promise, by a model that had not written it, and none was found. The traffic
+The commits that added fast paths were read for ways to break a promise, by a model that had not written them, and none was found. The traffic
 gained large rows, plain inserts and cacheable key lists ([promises.md](promises.md), rows 26 to 31). In one 45 s run the routers counted 1,052
 commits found before their RESOLVE; cache hits rose from 3,394 to 12,603 with the key lists.
 
