@@ -65,3 +65,8 @@ three full collections of 66 ms in 30 s, and none in four later runs.
 `docs/performance.md` has the profile. It is flat in Java. The routers' kernel time is at least 23 µs of the goal's 40, and only
 fewer system calls per client request would lower it, which is what io_uring did. Cheaper fsync hand-offs were not tried: the log
 threads are 4% of the total.
+
+## Checking it under faults
+
+Pacing lives below the simulator's event loop, and `verify` sends too few commands to switch it on. So a build of c09dbae whose loops always pace ran
+`verify` for 3 minutes with seed 3001 and all kinds of fault. It passed, with 94 to 100% of each kind of operation served.
