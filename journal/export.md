@@ -58,7 +58,7 @@ methods at the C1 tier in every process, which has since been fixed.
 
 ## The long hold, and holding back version cleanup
 
-The setup and results are in docs/export.md: 2 shards of 3.1 GB, 390 writes/s each, 31 minutes. That run used a build from before the startup
+The first run had 2 shards of 3.1 GB, 390 writes/s each, 31 minutes. That run used a build from before the startup
 cache fix, so its absolute latencies are high. It has no period without a cut before the hold, only 2 minutes after it.
 
 Recent versions took 1.0 MiB for a window of 7 to 8 s, which is about 0.13 MiB/s. The right-hand columns extrapolate that; they were not run.
@@ -75,8 +75,32 @@ Holding back cleanup fails the database, and a checkpoint fails only the export.
 
 Extra disk came in one step, at the first compaction, and then stayed level. The run wrote about 1% of the shard, so it does not exercise the
 bound of one copy, which follows from the checkpoint's files being fixed. The heap after young collections rose by about 7 MiB a minute on
-every node, holder or not, and fell at each full collection; resident memory is the steadier figure. No page yielded in this run, so yielding is
-covered only by a simulated scenario.
+every node, holder or not, and fell at each full collection; resident memory is the steadier figure. No page yielded in this run.
+
+## The two-hour hold
+
+The setup and results are in docs/export.md, and each minute is in [export-hold.csv](export-hold.csv). Rows of 2 KB loaded at 36 MB/s, so the full size took 11 minutes.
+The loader's checksum and a ledger that DuckDB can reconcile replaced a reference export, so writes never had to stop. The build predates the new Parquet writer and the
+replacement of lost holders.
+
+| Per copy, at 225 writes/s of which 150 are 2 KB rows | Checkpoint, measured | Held-back cleanup, extrapolated from 5 MiB per 7.5 s |
+|---|---|---|
+| Versions in memory after 2 hours | 5 MiB | 4,800 MiB, and 7,800 more for the rewrites |
+| Versions of the hottest row, about 6 writes/s | 45, by calculation | 43,000 |
+| Extra disk | 378 MiB after 80 minutes; 4,444 MiB after the rewrites | The log since the cut |
+| Outcome | No request failed | All writes wait from 256 MiB, after 6 minutes |
+
+The guess that uniform payers would make compaction replace files everywhere was wrong. In 80 minutes they wrote a tenth of the shard, which the upper levels absorbed, and
+extra disk stayed at 378 MiB. Range rewrites were therefore added in the middle of the run. They reached the last level after 5 minutes, and after 22 one holder had replaced every
+file. Extra disk then stayed at the shard's size at the cut, on the six holders between 4,056 and 4,445 MiB by `du`. So "at most one copy" is exact, and is reached once about a third
+of a shard's rows have been rewritten.
+
+Resident memory rose for 11 minutes after the restart while caches filled, and was then level. It rose by 125 MiB in the first minute of the rewrites and stayed there, also after the release.
+
+Read p99 did not return to its earlier 18 ms when the rewrites ended. One candidate is the page cache: the export then read files that the live database no longer shared, on machines with 8 GiB for
+14 GiB of files. Another is the shared hosts, since single minutes had reached 41 and 49 ms before. It fell to 18 and 21 ms in the last two minutes, which is too short to tell, and there was no control run without a cut.
+
+Replicas yielded 34 pages. After a minute at the default rate, the export estimated 96 more minutes; 92 minutes later it had 4.5 left at that rate.
 
 ## Mistakes
 
