@@ -111,3 +111,12 @@ commits found before their RESOLVE; cache hits rose from 3,394 to 12,603 with th
 Only seed 1012 includes 0c3301c, which changed how a RESOLVE raises freshness floors after the long runs had started.
 
 Before the export fix, seeds 140 (30 min, 2e9bc28), 81 (30 min, without exports), 240 and 280 (11 min, edd9801) had passed.
+
+## A damaged table file that was not reported (unresolved)
+
+`DamagedFileIT` failed twice after 0c3301c, both times on a busy machine and with 14 or 16 cores: 90 s after a table file was damaged, the copy had
+reported no rebuild. It passed in five earlier runs, and once alone on an idle machine afterwards, which does not clear it.
+
+The cause is unknown. One guess, not confirmed: the test kills the node as soon as the file exceeds 100 kB, which can be before RocksDB's manifest
+lists it. The restarted engine would then discard the file and replay the log. To check that, keep the data directory of a failing run and compare the
+damaged file's number with the manifest.
