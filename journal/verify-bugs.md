@@ -112,11 +112,16 @@ Only seed 1012 includes 0c3301c, which changed how a RESOLVE raises freshness fl
 
 Before the export fix, seeds 140 (30 min, 2e9bc28), 81 (30 min, without exports), 240 and 280 (11 min, edd9801) had passed.
 
-## A damaged table file that was not reported (unresolved)
+## A damaged table file that was not reported
 
-`DamagedFileIT` failed twice after 0c3301c, both times on a busy machine and with 14 or 16 cores: 90 s after a table file was damaged, the copy had
-reported no rebuild. It passed in five earlier runs, and once alone on an idle machine afterwards, which does not clear it.
+`DamagedFileIT` failed twice on a machine with a busy disk: 90 s after a table file was damaged, the copy had reported no rebuild. It passed alone on
+an idle machine. The first suspect was 0c3301c, the commit before both failures; that was a coincidence.
 
-The cause is unknown. One guess, not confirmed: the test kills the node as soon as the file exceeds 100 kB, which can be before RocksDB's manifest
-lists it. The restarted engine would then discard the file and replay the log. To check that, keep the data directory of a failing run and compare the
-damaged file's number with the manifest.
+**Reproduction.** An `LD_PRELOAD` library that delays each `fsync` and `fdatasync` of a `.sst` file by 500 ms made it fail at the first attempt, in the same way.
+At the kill, `000008.sst` had its full 857,032 bytes, and the manifest listed no file. After the restart that file was gone, and every row was right.
+The data of the two original failures was not kept, so they match this one only in their symptoms and logs.
+
+**Cause.** The test was wrong. It killed the node once a table file exceeded 100 kB, which is before RocksDB syncs the file and adds it to the manifest. The restarted
+engine rightly discarded the file and replayed the log, so there was no damage to find.
+
+**Replacement.** The test waits for, and damages, the largest file that the manifest lists. Its assertions, timeouts and data are unchanged. It passes with the same delay.

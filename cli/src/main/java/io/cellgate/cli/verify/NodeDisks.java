@@ -25,11 +25,14 @@ public final class NodeDisks {
 
   /** Returns the non-empty log segments of a node, oldest first. */
   public List<Path> listLogSegments(String id) {
-    return listFiles(getDirectory(id).resolve("state/log"), ".log");
-  }
-
-  public List<Path> listTableFiles(String id) {
-    return listFiles(getDirectory(id).resolve("state/engine"), ".sst");
+    try (Stream<Path> files = Files.walk(getDirectory(id).resolve("state/log"))) {
+      return files
+          .filter(file -> file.toString().endsWith(".log") && file.toFile().length() > 0)
+          .sorted()
+          .toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Inverts some bytes of {@code file}, at {@code fraction} of its length. */
@@ -76,17 +79,6 @@ public final class NodeDisks {
 
   private Path getBackupRoot() {
     return config.getDataRoot().resolve("verify-backups");
-  }
-
-  private static List<Path> listFiles(Path directory, String suffix) {
-    try (Stream<Path> files = Files.walk(directory)) {
-      return files
-          .filter(file -> file.toString().endsWith(suffix) && file.toFile().length() > 0)
-          .sorted()
-          .toList();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   private static void replaceTree(Path source, Path destination) {

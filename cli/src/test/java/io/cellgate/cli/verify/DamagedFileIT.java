@@ -3,9 +3,12 @@ package io.cellgate.cli.verify;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.cli.admin.ClusterStatus;
+import io.cellgate.cli.config.DataDirectory;
 import io.cellgate.cli.harness.TestCluster;
 import io.cellgate.cli.harness.Waiting;
 import io.cellgate.workload.client.Statements;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -18,6 +21,9 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
+import org.rocksdb.LiveFileMetaData;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 
 /** A copy with a few damaged bytes gives no wrong answer, and rebuilds from its peers. */
 class DamagedFileIT {
@@ -25,7 +31,7 @@ class DamagedFileIT {
   private static final int ROW_COUNT = 2000;
 
   @Test
-  void damagedLogSegmentAndDamagedTableFileAreDetectedAndRebuilt() throws SQLException {
+  void damagedLogSegmentAndDamagedTableFileAreDetectedAndRebuilt() throws Exception {
     try (TestCluster cluster = TestCluster.start(1)) {
       NodeDisks disks = new NodeDisks(cluster.getConfig());
       List<String> rows = insertRows(cluster);
@@ -39,9 +45,9 @@ class DamagedFileIT {
       Waiting.waitUntil(
           "a table file holds rows",
           Duration.ofMinutes(3),
-          () -> findLargestTableFile(disks).toFile().length() > 100_000);
+          () -> findLargestTableFile(cluster).toFile().length() > 100_000);
       cluster.kill(ID);
-      NodeDisks.damageFile(findLargestTableFile(disks), 0.3);
+      NodeDisks.damageFile(findLargestTableFile(cluster), 0.3);
       assertRebuilt(cluster, rows);
     }
   }
@@ -106,9 +112,17 @@ class DamagedFileIT {
     return "(" + id + ",'" + body + "')";
   }
 
-  private static Path findLargestTableFile(NodeDisks disks) {
-    return Collections.max(
-        disks.listTableFiles(ID), Comparator.comparingLong(file -> file.toFile().length()));
+  /** Asks the manifest, because a restart discards a file whose flush was interrupted. */
+  private static Path findLargestTableFile(TestCluster cluster)
+      throws IOException, RocksDBException {
+    Path engine = new DataDirectory(cluster.getConfig(), ID).getPath().resolve("state/engine");
+    Path directory = engine.resolve(Files.readAllLines(engine.resolve("ACTIVE")).getLast());
+    try (RocksDB database = RocksDB.openReadOnly(directory.toString())) {
+      LiveFileMetaData file =
+          Collections.max(
+              database.getLiveFilesMetaData(), Comparator.comparingLong(LiveFileMetaData::size));
+      return Path.of(file.path(), file.fileName());
+    }
   }
 
   private static ClusterStatus.Node getCopy(TestCluster cluster) {
