@@ -81,6 +81,8 @@ final class TestServer implements AutoCloseable {
     Properties properties = new Properties();
     properties.putAll(Map.of("user", user, "password", password));
     properties.put("sslMode", driver.equals("mariadb") ? "disable" : "PREFERRED");
+    // After a fatal error the loop answers nothing, which must fail the test instead of hanging it.
+    properties.put("socketTimeout", String.valueOf(SECONDS.toMillis(120)));
     Connection connection =
         DriverManager.getConnection(
             "jdbc:%s://localhost:%d/%s".formatted(driver, port, path), properties);
@@ -106,7 +108,7 @@ final class TestServer implements AutoCloseable {
     for (Connection connection : connections) {
       connection.close();
     }
-    waitUntil(() -> cluster.openSessionCount.get() == 0);
+    waitUntil(() -> cluster.openSessionCount.get() == 0 || !fatalErrors.isEmpty());
     routers.forEach(SqlServer::close);
     loops.close();
     assertThat(fatalErrors).isEmpty();
