@@ -14,6 +14,7 @@ public final class Topology {
   private final long initialPosition;
   private final List<NodeSpec> nodes;
   private final List<RouterSpec> routers;
+  private final List<String> sites;
   private final Map<Integer, List<NodeSpec>> copiesByShard;
 
   /**
@@ -27,6 +28,7 @@ public final class Topology {
     this.initialPosition = initialPosition;
     this.nodes = List.copyOf(nodes);
     this.routers = List.copyOf(routers);
+    this.sites = nodes.stream().map(NodeSpec::site).distinct().sorted().toList();
     this.copiesByShard =
         nodes.stream()
             .collect(Collectors.groupingBy(NodeSpec::shard, Collectors.toUnmodifiableList()));
@@ -66,6 +68,6 @@ public final class Topology {
   }
 
   public List<String> getSites() {
-    return nodes.stream().map(NodeSpec::site).distinct().sorted().toList();
+    return sites;
   }
 }
