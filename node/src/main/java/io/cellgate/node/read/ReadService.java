@@ -49,6 +49,12 @@ public final class ReadService {
   /** Added to a refused cut's floor, which keeps rising while the router retries. */
   private static final long RETRY_HEADROOM_NANOS = MILLISECONDS.toNanos(250);
 
+  /**
+   * A refused cut is retried at most this far below this copy's resolved position. Other shards
+   * have normally reached that, and a transaction keeps most of the 5 s for its later statements.
+   */
+  private static final long MAX_RETRY_AGE_NANOS = MILLISECONDS.toNanos(500);
+
   private static final int MAX_LISTED_CHANGES = 8192;
 
   /** A lookup asks every participant, so a read of a wider transaction waits for its RESOLVE. */
@@ -160,8 +166,12 @@ public final class ReadService {
       context.log().requestEntry();
       suspendRead(read, state.getClosedPosition() + 1);
     } else if (position < requiredPosition) {
+      long resolvedPosition = state.getResolvedPosition();
       long suggestion =
-          Math.min(state.getResolvedPosition(), requiredPosition + RETRY_HEADROOM_NANOS);
+          Math.clamp(
+              requiredPosition + RETRY_HEADROOM_NANOS,
+              resolvedPosition - MAX_RETRY_AGE_NANOS,
+              resolvedPosition);
       read.call.reply(new Reply.TooOld(Math.max(requiredPosition, suggestion)));
     } else {
       try {

@@ -27,6 +27,8 @@ public final class ClusterMonitor {
   /** Trackers publish only new reports, so a starting router learns of the copies one by one. */
   private static final long FIRST_REPORTS_NANOS = MILLISECONDS.toNanos(1000);
 
+  private static final long MIN_PAUSE_NANOS = MILLISECONDS.toNanos(1000);
+
   private static final int UPDATES_PER_BROADCAST = 25;
 
   /** Runs on the monitor's loop when a silent primary has a successor. */
@@ -45,7 +47,10 @@ public final class ClusterMonitor {
   private final @Nullable SiteTracker tracker;
   private final List<FailoverListener> failoverListeners = new CopyOnWriteArrayList<>();
   private final RecoveryDetector recoveryDetector;
+  private final CutDelayLog delayLog = new CutDelayLog();
   private long updateCount;
+  private long lastUpdateNanoTime;
+  private long firstReportNanoTime;
   private volatile List<ShardRoute> routes;
   private volatile long siteCut;
   private volatile boolean hasAllReports;
@@ -162,12 +167,9 @@ public final class ClusterMonitor {
 
   private void updateRoutes() {
     loop.schedule(UPDATE_INTERVAL_NANOS, this::updateRoutes);
+    updateHasAllReports();
     routes = computeRoutes();
-    long previousCut = siteCut;
     siteCut = computeSiteCut();
-    if (previousCut == 0 && siteCut > 0) {
-      loop.schedule(FIRST_REPORTS_NANOS, () -> hasAllReports = true);
-    }
     isRecovering = recoveryDetector.checkRecovery(routes, loop.nanoTime());
     reportFailovers();
     if (tracker != null) {
@@ -177,6 +179,16 @@ public final class ClusterMonitor {
             shards.stream().mapToLong(ShardHealth::getResolvedOnAnyCopy).min().orElseThrow());
       }
     }
+  }
+
+  /** After a pause of this process every copy looks silent, so it starts again as a new router. */
+  private void updateHasAllReports() {
+    long now = loop.nanoTime();
+    if (siteCut == 0 || now - lastUpdateNanoTime > MIN_PAUSE_NANOS) {
+      firstReportNanoTime = now;
+    }
+    lastUpdateNanoTime = now;
+    hasAllReports = now - firstReportNanoTime >= FIRST_REPORTS_NANOS;
   }
 
   private void reportFailovers() {
@@ -198,15 +210,24 @@ public final class ClusterMonitor {
 
   private long computeSiteCut() {
     // Measured from the leading shard, not the clock: a site that is cut off keeps its last cut.
-    long cut = shards.stream().mapToLong(ShardHealth::getClosedPosition).max().orElseThrow();
-    long lowestAllowed = cut - MAX_HOLD_BACK_NANOS;
-    for (ShardHealth shard : shards) {
-      if (shard.getResolvedPosition() >= lowestAllowed) {
-        cut = Math.min(cut, shard.getResolvedPosition());
-      } else if (shard.getClosedPosition() >= lowestAllowed) {
-        cut = Math.min(cut, shard.getClosedPosition());
+    long leadingPosition =
+        shards.stream().mapToLong(ShardHealth::getClosedPosition).max().orElseThrow();
+    long lowestAllowed = leadingPosition - MAX_HOLD_BACK_NANOS;
+    long cut = leadingPosition;
+    int slowestShard = 0;
+    for (int shard = 0; shard < shards.size(); shard++) {
+      ShardHealth health = shards.get(shard);
+      long position =
+          health.getResolvedPosition() >= lowestAllowed
+              ? health.getResolvedPosition()
+              : health.getClosedPosition();
+      if (position >= lowestAllowed && position < cut) {
+        cut = position;
+        slowestShard = shard;
       }
     }
+    delayLog.recordDelay(
+        slowestShard, leadingPosition - cut, shards.get(slowestShard).getClosedPosition() - cut);
     return Math.max(siteCut, cut);
   }
 }

@@ -109,6 +109,21 @@ final class PositionScenarioTest extends Scenario {
     assertThat(getRouter("c").findGateway().cluster().chooseCut(0)).isPositive();
   }
 
+  @Test
+  void transactionOnAResumedRouterDoesNotStartAtTheStalenessBound() {
+    addFault(getRouter("c").pause());
+    for (int round = 0; round < 80; round++) {
+      start("a", planWrite(X));
+      runForMillis(100);
+    }
+    heal();
+    Statement read = Statement.create(Kind.GET, X);
+    SessionRecord reader =
+        run("c", SessionPlan.create(Mode.CUT, read, read.withDelay(SECONDS.toNanos(2))));
+
+    assertThat(countSeenWrites(reader)).hasSize(2).allMatch(writeCount -> writeCount >= 70);
+  }
+
   /** pingcap/tidb#56809. */
   @Test
   void copyValidatesEveryCutThatItIsAskedFor() {
