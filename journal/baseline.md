@@ -83,3 +83,10 @@ dependencies already downloaded.
 
 32 cores running nothing else, 4 shards, `bench --read-rate 50000 --warmup 45s --duration 15s`, three runs: 3,050, 3,103 and
 3,116 reads per CPU second, point read p99 of 9.0 to 12.2 ms, and no wrong answer.
+
+For comparison with the rows of [performance.md](../docs/performance.md), by its methods:
+
+| Run at the tag | Reads per CPU second | Other figures |
+|---|---|---|
+| sysbench, prepared | 14,000 to 15,000 | 62,000 to 64,000 reads/s |
+| The mix at 40,000 reads/s, without a cache | 2,630 to 2,680 | 15.0 to 15.2 server cores, point read p99 of 12 ms, staleness p99 of 97 to 108 ms |

@@ -37,9 +37,17 @@ the `Anomaly` that reports a breach. "Not checked" means not by `verify`.
 | 30 | An export is one fresh cut, and outlives every original holder of it if the losses come one at a time | export.md | Exports run through all faults, and are checked as one read of every list | `CLUSTER_FAILURE`, `FRACTURED_READ` |
 | 31 | A long snapshot keeps the schema of its cut | sql-schema.md | It never gets 1412, though its index is replaced every 30 s | `UNDOCUMENTED_ERROR` |
 
-Not checked by `verify`: that a write is on disk in a second site at the instant of its acknowledgement (clients cannot
-see this; the simulator can), one-way partitions and clock drift (the simulator), SQL semantics, DDL other than index builds,
-accounts, resource limits, and whether reads really run on replicas (`bench` reports that).
+## Promised, but checked elsewhere
+
+| Promise | Stated in | Checked by |
+|---|---|---|
+| A write is on disk in a second site at the instant of its acknowledgement | Requirements | The simulator's `AcknowledgedOnTwoSites`; clients cannot see it |
+| The promises hold under clock drift | consistency.md | The simulator |
+| Reads run on replicas, and the router records each one's position | Requirements | `bench` reports the share; `SessionTokenTest` checks the read log |
+| A lagging replica blocks no snapshot, and a waiting read holds no thread | Requirements | `ResilienceScenarioTest`; `bench --scenario replica-lag` and `token-wait` |
+| A long export pins no row versions, and no primary serves it | Requirements, export.md | The two-hour hold in export.md; `ExportFaultIT` |
+| A connection sees the row behind its duplicate key error | consistency.md | `ReplicaReadIT` |
+| SQL semantics, other DDL, accounts and resource limits | sql.md, sql-schema.md, sessions.md | `DifferentialIT` and the modules' tests |
 
 ## Not promised, and so not checked
 
@@ -47,7 +55,8 @@ accounts, resource limits, and whether reads really run on replicas (`bench` rep
   such edges, this legal history would be a cycle: `w` is acknowledged on shard 1; a primary read of shard 0 misses a later
   write `x`; a replica read sees `x` but not `w`, because shard 0's clock is behind.
 - **That a write with an unknown outcome is over.** It may commit after the client has looked for it. The final reads
-  therefore wait until the faults have ended and 5 s have passed.
+  therefore wait until the faults have ended and 5 s have passed. clients.md once advised a primary read before a retry, which
+  contradicted this; it now asks for an idempotent retry. One attempt to provoke such a late commit, with a paused router, did not.
 
 ## The design of the check
 

@@ -125,3 +125,7 @@ The data of the two original failures was not kept, so they match this one only 
 engine rightly discarded the file and replayed the log, so there was no damage to find.
 
 **Replacement.** The test waits for, and damages, the largest file that the manifest lists. Its assertions, timeouts and data are unchanged. It passes with the same delay.
+
+**Independent judgement: as strict.** A model that had not written the change reran both with that delay: the old test failed, and the new one passed. The
+new one damages a file that the engine must read, and still requires one rebuild and only right answers. The old one could fail on correct behaviour, and
+could catch nothing more.

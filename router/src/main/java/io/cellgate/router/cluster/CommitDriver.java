@@ -134,7 +134,7 @@ final class CommitDriver {
               ClusterError.OUTCOME_UNKNOWN.toException(
                   "Commit outcome unknown: shards "
                       + tally.getUndecidedShards()
-                      + " did not answer in time; check before retrying"));
+                      + " did not answer in time; retry only if idempotent"));
     }
   }
 
