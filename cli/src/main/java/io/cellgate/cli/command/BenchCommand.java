@@ -101,6 +101,13 @@ final class BenchCommand implements Callable<Integer> {
   private @Nullable Double connectionFactor;
 
   @Option(
+      names = "--router-latency",
+      paramLabel = "DURATION",
+      defaultValue = "0ms",
+      description = "Adds connections for this much more latency per round trip to a router.")
+  private Duration routerLatency;
+
+  @Option(
       names = "--rate-file",
       paramLabel = "FILE",
       description =
@@ -173,6 +180,7 @@ final class BenchCommand implements Callable<Integer> {
             Objects.requireNonNullElse(sites, List.of()),
             Objects.requireNonNullElse(
                 connectionFactor, fault == null ? 1 : SCENARIO_CONNECTION_FACTOR),
+            routerLatency,
             startTime);
     Target target = driverOptions.createTarget(config);
     ScenarioRun scenario =

@@ -66,11 +66,7 @@ public final class Benchmark {
     this.scenario = scenario;
     StreamFactory factory =
         new StreamFactory(
-            sites,
-            target.shardCount(),
-            options.connectionFactor(),
-            options.warmup().negated(),
-            options.duration());
+            sites, target.shardCount(), options, options.warmup().negated(), options.duration());
     this.streams =
         Stream.concat(
                 factory.createMarketplace(readRate).stream(),

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param readRate SELECT statements per second, from all client machines together
  * @param sites the sites of this machine's clients; empty means every site that has a router
  * @param connectionFactor multiplies the number of connections
+ * @param routerLatency the extra latency per round trip to a router that the connections cover
  * @param startTime when the warmup starts; null means once all clients have connected
  */
 public record BenchmarkOptions(
@@ -22,6 +23,7 @@ public record BenchmarkOptions(
     Duration requestTimeout,
     List<String> sites,
     double connectionFactor,
+    Duration routerLatency,
     @Nullable Instant startTime) {
   private static final Duration DEFAULT_REQUEST_TIMEOUT = Duration.ofSeconds(10);
 
@@ -36,13 +38,23 @@ public record BenchmarkOptions(
         requestTimeout.toMillis() > 0, "the timeout must be at least 1 ms", requestTimeout);
     requireArgument(
         connectionFactor > 0, "the connection factor must be positive", connectionFactor);
+    requireArgument(
+        !routerLatency.isNegative(), "the router latency must not be negative", routerLatency);
   }
 
   /** Creates the options of a machine that has clients in every site. */
   public static BenchmarkOptions createDefault(
       Dataset dataset, double readRate, Duration warmup, Duration duration) {
     return new BenchmarkOptions(
-        dataset, readRate, warmup, duration, DEFAULT_REQUEST_TIMEOUT, List.of(), 1, null);
+        dataset,
+        readRate,
+        warmup,
+        duration,
+        DEFAULT_REQUEST_TIMEOUT,
+        List.of(),
+        1,
+        Duration.ZERO,
+        null);
   }
 
   /** Returns the part of {@code readRate} that goes to the keys that this machine owns. */

@@ -1,6 +1,7 @@
 package io.cellgate.workload.bench;
 
 import io.cellgate.workload.report.RequestClass;
+import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -57,13 +58,14 @@ final class Mix {
   }
 
   /** Returns the mean latency up to which a class's connections keep up with its rate. */
-  static double getProvisionedLatencySeconds(RequestClass requestClass) {
+  static double getProvisionedLatencySeconds(RequestClass requestClass, Duration routerLatency) {
+    double roundTripSeconds = routerLatency.toNanos() / 1e9;
     return switch (requestClass) {
-      case POINT_READ, FILTERED_READ -> 0.01;
-      case READ_TRANSACTION -> 0.04;
-      case TOKEN_READ, WAITING_READ -> 0.1;
-      case SINGLE_SHARD_WRITE, HOT_ROW_WRITE -> 0.25;
-      case CROSS_SHARD_WRITE -> 1;
+      case POINT_READ, FILTERED_READ -> 0.01 + roundTripSeconds;
+      case READ_TRANSACTION -> 0.04 + (MEAN_TRANSACTION_SELECT_COUNT + 2) * roundTripSeconds;
+      case TOKEN_READ, WAITING_READ -> 0.1 + roundTripSeconds;
+      case SINGLE_SHARD_WRITE, HOT_ROW_WRITE -> 0.25 + 2 * roundTripSeconds;
+      case CROSS_SHARD_WRITE -> 1 + 5 * roundTripSeconds;
     };
   }
 

@@ -11,26 +11,22 @@ public final class StreamFactory {
 
   private final List<String> sites;
   private final int shardCount;
-  private final double connectionFactor;
+  private final BenchmarkOptions options;
   private final Duration start;
   private final Duration end;
 
   StreamFactory(
-      List<String> sites, int shardCount, double connectionFactor, Duration start, Duration end) {
+      List<String> sites, int shardCount, BenchmarkOptions options, Duration start, Duration end) {
     this.sites = sites;
     this.shardCount = shardCount;
-    this.connectionFactor = connectionFactor;
+    this.options = options;
     this.start = start;
     this.end = end;
   }
 
   public StreamFactory withPeriod(int startSecond, int endSecond) {
     return new StreamFactory(
-        sites,
-        shardCount,
-        connectionFactor,
-        Duration.ofSeconds(startSecond),
-        Duration.ofSeconds(endSecond));
+        sites, shardCount, options, Duration.ofSeconds(startSecond), Duration.ofSeconds(endSecond));
   }
 
   /** Creates the marketplace mix at {@code readRate} reads/s over all sites. */
@@ -72,8 +68,10 @@ public final class StreamFactory {
   private List<RequestStream> createStreams(
       RequestClass requestClass, double totalRate, RequestStream.Request request) {
     double rate = totalRate / sites.size();
-    double busyCount = rate * Mix.getProvisionedLatencySeconds(requestClass);
-    int connectionCount = (int) Math.ceil((busyCount + SPARE_CONNECTION_COUNT) * connectionFactor);
+    double busyCount =
+        rate * Mix.getProvisionedLatencySeconds(requestClass, options.routerLatency());
+    int connectionCount =
+        (int) Math.ceil((busyCount + SPARE_CONNECTION_COUNT) * options.connectionFactor());
     return sites.stream()
         .map(site ->
             new RequestStream(requestClass, site, rate, connectionCount, start, end, request))
