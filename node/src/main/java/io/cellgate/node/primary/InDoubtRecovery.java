@@ -31,6 +31,12 @@ final class InDoubtRecovery {
   /** Added to the timeout and the retry interval, since a wide commit is slower even if healthy. */
   private static final long DELAY_PER_EXTRA_PARTICIPANT_NANOS = MILLISECONDS.toNanos(4);
 
+  /**
+   * Shortens the timeout of an earlier term's PREPARE. Its RESOLVE is often lost during a transfer
+   * of the primary role, and meanwhile it delays every site cut.
+   */
+  private static final int EARLIER_TERM_TIMEOUT_DIVISOR = 3;
+
   private static final class Inquiry {
     final CommitTally tally;
     long nextAttemptNanoTime;
@@ -45,6 +51,7 @@ final class InDoubtRecovery {
   private final Topology topology;
   private final Network network;
   private final CommitLog commits;
+  private final long termStartPosition;
   private final Map<TransactionId, Inquiry> inquiries = new LinkedHashMap<>();
   private final Map<String, NodeLink> links = new LinkedHashMap<>();
 
@@ -53,13 +60,14 @@ final class InDoubtRecovery {
     this.topology = topology;
     this.network = network;
     this.commits = commits;
+    this.termStartPosition = context.state().getApplied().position();
   }
 
   void inquireOverdue() {
     inquiries.keySet().removeIf(id -> !commits.isUnresolved(id));
     for (ShardState.Prepared prepared : context.state().getPrepared()) {
       long ageNanos = context.clock().getPosition() - prepared.intent().getPosition();
-      if (ageNanos < context.limits().inDoubtTimeoutNanos()) {
+      if (ageNanos < getTimeoutNanos(prepared)) {
         break;
       }
       if (commits.isUnresolved(prepared.command().id())) {
@@ -75,6 +83,13 @@ final class InDoubtRecovery {
     inquiries.clear();
     links.values().forEach(NodeLink::close);
     links.clear();
+  }
+
+  private long getTimeoutNanos(ShardState.Prepared prepared) {
+    long timeoutNanos = context.limits().inDoubtTimeoutNanos();
+    return prepared.intent().getPosition() < termStartPosition
+        ? timeoutNanos / EARLIER_TERM_TIMEOUT_DIVISOR
+        : timeoutNanos;
   }
 
   private void sendInquiries(ShardState.Prepared prepared, long ageNanos) {

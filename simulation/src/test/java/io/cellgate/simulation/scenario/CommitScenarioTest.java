@@ -198,6 +198,20 @@ final class CommitScenarioTest extends Scenario {
   }
 
   @Test
+  void successorDoesNotWaitTheFullTimeoutForAResolveThatItsPredecessorLost() {
+    getRouter("a").setResolveDelay(SECONDS.toNanos(7));
+    SessionRecord write = start("a", planWrite(X, Y));
+    while (!write.isFinished()) {
+      runForMillis(1);
+    }
+    getCopy(0, 0).execute(node -> node.transferPrimary(1));
+    runForMillis(450);
+
+    assertThat(cluster.getCounters().getValues().get("node_recovered_transactions_total"))
+        .isEqualTo(1);
+  }
+
+  @Test
   void pagedScanDoesNotSkipAnOldCommitThatResolvesAboveItsCut() {
     Row lastRow = new Row(0, 8);
     run("a", planWrite(X));
