@@ -78,6 +78,26 @@ so I cannot say how much is the machine. Two UPDATE runs with 20 to 22% steal ti
   No seed installs a state during an eviction, so `StateTransferTest` does.
 - A window of 16 MiB per follower instead of 4 is untested: its only run had 22% steal time.
 
+## Why the site cut misses 1 s: the heap's first touch
+
+In the collector's log, a pause of 509 ms was the one that grew the heap by 28 MiB, where its neighbours took 30 to 80 ms. So I alternated node options
+on one virtual machine, at commit 307e69a, with three UPDATEs per run. No run had a refusal or an election.
+
+| Node options | Oldest site cut, ms | Longest young pause, ms | Point read p99, ms |
+|---|---|---|---|
+| Default, before the comparison | 742, 947 | not logged | 18, not recorded |
+| Default | 1,163, 827, 1,005 | 508, 510, 445 | 39, 44, 23 |
+| `MaxTenuringThreshold=0`, against copying rows between the survivor spaces | 1,030, 1,099, 807 | 646, 530, 565 | 62, 62, 45 |
+| `MinHeapFreeRatio=80`, `MaxHeapFreeRatio=100`, against shrinking | 1,106, 921, 1,018 | 503, 355, 604 | 56, 26, 41 |
+| Default, second round | 1,402, 1,092, 888 | 501, 539, 637 | 42, 26, 31 |
+| `-Xms400m -XX:+AlwaysPreTouch`, second round | 800, 914, 608 | 124, 92, 96 | 18, 20, 16 |
+
+Both of my first guesses were wrong. Pre-touching works, and cut the young pauses' sum from 22 to 25 s to 7 to 9 s. It is not the default, because it costs 310 MiB
+per node, or 390 GiB at 1,280 nodes, for a gain that only bulk writes see. Full collections were no shorter with it; one took 869 ms.
+
+Letting the site cut pass a large PREPARE was reasoned and not built. Other tables would stay fresh, but each read of the updated table would wait up to a
+second instead of being a second old.
+
 ## What is left
 
 The site cut waits from the PREPARE to the RESOLVE. In an instrumented run a PREPARE of 13 MB took 0.6 to 1.4 s to be applied, with 15 nodes doing
