@@ -146,3 +146,46 @@ An idle router takes 0.38 cores at 256 shards, tracker or not. I found that only
 
 The remaining cost of nodes is per process: 77 cores in about 2.4 million context switches a second on their hosts. One process per host for many
 copies would share compiled code, caches, packets and fsyncs. It was not built, because each copy is to be its own process.
+
+## The third attempt
+
+The second attempt left four symptoms without a cause. I went through its records first, then rehearsed on 64 shards.
+
+### 7. The idle router, and half of the staleness
+
+My suspect, ranking 1,280 copies 50 times a second, was wrong. The records showed 0.4 cores before the router had any peer, so one
+router with a 256-shard topology and no nodes reproduced it. `Topology.getSites` sorted the sites of all 1,280 nodes on every call, and the
+recovery detector called it once per copy, five times a second. It is now computed once: **0.29 to 0.06 cores** in that test, one run each.
+
+That work ran on the control loop, about 50 ms in every 200, where it delayed the trackers' batches and then each router's site cut.
+It is quadratic, so small clusters never showed it, and I had blamed the longer interval between reports.
+
+### 8. Staleness of 4.6 s was the site's return, not its loss
+
+Split by client and by 5 s, the surviving sites' staleness in the loss at 200,000 reads/s was at most 1.4 s. The 4.3 to 4.6 s appeared
+only on the lost site's clients, in the interval in which their paused routers resumed. Such a router still has its old site cut. A node refused that
+and suggested the oldest allowed cut plus 250 ms, which is 4.65 s old, so the transaction's next statement was refused. The suggestion is now
+at most 500 ms below the copy's resolved position.
+
+A simulator test of this found a second fault. After a pause every copy looks silent, and the router refused reads at once until
+reports arrived. It now waits for them for a second, as after a start. The test fails without either change.
+
+The 141 refusals at 400,000 reads/s were different: saturated hosts held the site cut at its 3.5 s limit, and a transaction then
+queued for more than the remaining 1.4 s. Nothing said which shard held the cut, so a router now logs it.
+
+### 9. A primary's transfer stalled every site cut for a second
+
+The new log line showed it, 0.1 s after a handover. RESOLVE has no reply, and one that meets the handover is dropped, so the successor
+waited the 700 ms in-doubt timeout. A PREPARE of an earlier term now waits a third of that. Acknowledging each RESOLVE would be
+faster still, at 1,500 more packets a second for an event that is rare. Asking at once could fence a PREPARE that is still in flight.
+
+### 10. The moving clients saturated themselves
+
+In the first rehearsal the lost site's clients waited up to 8 s while the routers had idle cores. 74% of `bench`'s samples were in the JDK's TLS
+handshakes: `--connection-factor 3` also tripled the connections of writes and token reads, which are three quarters of all.
+`--router-latency 20ms` adds connections per round trip instead, and needs about 62 per 1,000 reads/s instead of 110.
+
+### What limits a host
+
+The tunnel process is one thread. At about 78,000 packets/s sent, a bare TCP echo's p99 went from 8 ms to over 500 ms. That is 35,000 reads/s
+for a router whose clients are on other hosts, and it explains the first attempt's failures with separate client hosts.
