@@ -6,11 +6,12 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.cellgate.core.topology.NodeSpec;
 import io.cellgate.core.topology.Topology;
 import io.cellgate.router.cluster.ShardRoute.Rank;
+import java.util.Arrays;
 import java.util.List;
 
 /**
  * Detects the periods in which a site has more load or less capacity than usual: a site is down or
- * has just returned, or a copy in this site has just stopped or started.
+ * has just returned, a copy has just stopped or started, or a primary has just changed.
  */
 final class RecoveryDetector {
   private static final long CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
@@ -21,6 +22,9 @@ final class RecoveryDetector {
   /** Long enough for clients to move back, and for restarted JVMs to compile their code. */
   private static final long RECOVERY_NANOS = SECONDS.toNanos(60);
 
+  /** For a new primary to compile its write path, or another site's reads to come and go. */
+  private static final long SHORT_RECOVERY_NANOS = SECONDS.toNanos(15);
+
   private final Topology topology;
   private final String localSite;
 
@@ -29,6 +33,8 @@ final class RecoveryDetector {
 
   private final int[] differingCheckCounts;
   private long unusableLocalCopyCount;
+  private long unusableRemoteCopyCount;
+  private int[] primaryIndexes = {};
   private long nextCheckNanoTime;
   private long recoveryEndNanoTime;
 
@@ -43,35 +49,56 @@ final class RecoveryDetector {
 
   /** Examines {@code routes}, and returns whether such a period is in progress. */
   boolean checkRecovery(List<ShardRoute> routes, long now) {
+    int[] margins = computeReachableMargins(routes);
     if (now - nextCheckNanoTime >= 0) {
       nextCheckNanoTime = now + CHECK_INTERVAL_NANOS;
-      long unusableCount = countUnusableLocalCopies(routes);
-      if (unusableCount != unusableLocalCopyCount) {
-        unusableLocalCopyCount = unusableCount;
-        recoveryEndNanoTime = now + RECOVERY_NANOS;
-      }
-      int[] margins = computeReachableMargins(routes);
-      for (int site = 0; site < margins.length; site++) {
-        if ((margins[site] >= 0) == isReachable[site]) {
-          differingCheckCounts[site] = 0;
-        } else if (++differingCheckCounts[site] == CHECKS_PER_CHANGE) {
-          differingCheckCounts[site] = 0;
-          isReachable[site] = !isReachable[site];
-        }
-        if (!isReachable[site]) {
-          recoveryEndNanoTime = now + RECOVERY_NANOS;
-        }
-      }
+      checkCopies(routes, now);
+      checkSites(margins, now);
     }
-    return now - recoveryEndNanoTime < 0;
+    // A lost site's clients can arrive before its loss is confirmed.
+    return now - recoveryEndNanoTime < 0 || Arrays.stream(margins).anyMatch(margin -> margin < 0);
   }
 
-  private long countUnusableLocalCopies(List<ShardRoute> routes) {
+  private void checkCopies(List<ShardRoute> routes, long now) {
+    long localCount = countUnusableCopies(routes, true);
+    long remoteCount = countUnusableCopies(routes, false);
+    int[] indexes = routes.stream().mapToInt(ShardRoute::primaryIndex).toArray();
+    if (localCount != unusableLocalCopyCount) {
+      extendRecovery(now + RECOVERY_NANOS);
+    } else if (remoteCount != unusableRemoteCopyCount || !Arrays.equals(indexes, primaryIndexes)) {
+      extendRecovery(now + SHORT_RECOVERY_NANOS);
+    }
+    unusableLocalCopyCount = localCount;
+    unusableRemoteCopyCount = remoteCount;
+    primaryIndexes = indexes;
+  }
+
+  private void checkSites(int[] margins, long now) {
+    for (int site = 0; site < margins.length; site++) {
+      if ((margins[site] >= 0) == isReachable[site]) {
+        differingCheckCounts[site] = 0;
+      } else if (++differingCheckCounts[site] == CHECKS_PER_CHANGE) {
+        differingCheckCounts[site] = 0;
+        isReachable[site] = !isReachable[site];
+      }
+      if (!isReachable[site]) {
+        extendRecovery(now + RECOVERY_NANOS);
+      }
+    }
+  }
+
+  private void extendRecovery(long endNanoTime) {
+    if (endNanoTime - recoveryEndNanoTime > 0) {
+      recoveryEndNanoTime = endNanoTime;
+    }
+  }
+
+  private long countUnusableCopies(List<ShardRoute> routes, boolean isLocal) {
     long count = 0;
     for (int shard = 0; shard < routes.size(); shard++) {
       List<NodeSpec> copies = topology.getCopies(shard);
       for (int index = 0; index < copies.size(); index++) {
-        if (copies.get(index).site().equals(localSite)
+        if (copies.get(index).site().equals(localSite) == isLocal
             && routes.get(shard).getRank(index, 0) == Rank.UNUSABLE) {
           count++;
         }

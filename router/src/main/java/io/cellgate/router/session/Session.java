@@ -79,6 +79,7 @@ final class Session implements CommandHandler {
 
   @Override
   public void logIn(String user, String database) {
+    state.loop.admission.recordLogin();
     state.reset(user);
     if (database.isEmpty()) {
       state.setDatabase(null);
@@ -91,6 +92,7 @@ final class Session implements CommandHandler {
   @Override
   public void recordThinkTime(long thinkTimeNanos) {
     state.loop.pacer.recordCommand(thinkTimeNanos);
+    state.loop.admission.recordCommand(thinkTimeNanos);
   }
 
   @Override

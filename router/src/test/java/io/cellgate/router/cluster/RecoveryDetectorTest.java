@@ -20,6 +20,7 @@ class RecoveryDetectorTest {
   private final RecoveryDetector detector =
       new RecoveryDetector(new Topology(1, 1, COPIES, List.of()), "a", 0);
   private Rank faultRank = Rank.SILENT;
+  private int primaryIndex;
   private long nowMillis;
 
   @BeforeEach
@@ -37,10 +38,12 @@ class RecoveryDetectorTest {
   }
 
   @Test
-  void shortStallsAreNoSiteLoss() {
+  void silenceOfASiteCountsAtOnceButAShortOneEndsWithIt() {
     for (int stall = 0; stall < 5; stall++) {
-      assertThat(checkForMillis(600, "b0", "b1")).isFalse();
-      assertThat(checkForMillis(400)).isFalse();
+      assertThat(checkForMillis(20, "b0", "b1")).isTrue();
+      assertThat(checkForMillis(580, "b0", "b1")).isTrue();
+      assertThat(checkForMillis(20)).isFalse();
+      assertThat(checkForMillis(380)).isFalse();
     }
   }
 
@@ -53,11 +56,35 @@ class RecoveryDetectorTest {
   void stopAndStartOfALocalCopyEachStartALimitedRecovery() {
     faultRank = Rank.UNUSABLE;
 
-    assertThat(checkForMillis(1000, "b0")).isFalse();
     assertThat(checkForMillis(59_000, "a0")).isTrue();
     assertThat(checkForMillis(2000, "a0")).isFalse();
     assertThat(checkForMillis(59_000)).isTrue();
     assertThat(checkForMillis(2000)).isFalse();
+  }
+
+  @Test
+  void stopOfARemoteCopyStartsAShortRecovery() {
+    faultRank = Rank.UNUSABLE;
+
+    assertThat(checkForMillis(14_000, "b0")).isTrue();
+    assertThat(checkForMillis(2000, "b0")).isFalse();
+  }
+
+  @Test
+  void changeOfPrimaryStartsAShortRecovery() {
+    primaryIndex = 2;
+
+    assertThat(checkForMillis(14_000)).isTrue();
+    assertThat(checkForMillis(2000)).isFalse();
+  }
+
+  @Test
+  void shortRecoveryDoesNotEndALongOne() {
+    faultRank = Rank.UNUSABLE;
+    checkForMillis(1000, "a0");
+    primaryIndex = 2;
+
+    assertThat(checkForMillis(50_000, "a0")).isTrue();
   }
 
   /** Returns the result of the last check. */
@@ -71,7 +98,7 @@ class RecoveryDetectorTest {
     for (long endMillis = nowMillis + millis; nowMillis < endMillis; nowMillis += 20) {
       isRecovering =
           detector.checkRecovery(
-              List.of(new ShardRoute(0, copies)), MILLISECONDS.toNanos(nowMillis));
+              List.of(new ShardRoute(primaryIndex, copies)), MILLISECONDS.toNanos(nowMillis));
     }
     return isRecovering;
   }

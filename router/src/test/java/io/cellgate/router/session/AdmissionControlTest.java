@@ -11,72 +11,70 @@ import org.junit.jupiter.api.Test;
 
 class AdmissionControlTest {
   private final TestLoop loop = new TestLoop();
-  private boolean isClusterRecovering;
-  private boolean writes;
-  private final AdmissionControl admission = new AdmissionControl(loop, () -> isClusterRecovering);
+  private boolean writes = true;
+  private final AdmissionControl admission = new AdmissionControl(loop, () -> false);
 
   @Test
   void absorbsABurstThenLimitsEachBatchToItsBudget() {
-    for (int batch = 0; batch < 8; batch++) {
-      assertThat(runBatch(50, 5)).isEqualTo(50);
+    for (int batch = 0; batch < 4; batch++) {
+      assertThat(runBatch(200, 5)).isEqualTo(200);
     }
-    assertThat(runBatch(50, 5)).isEqualTo(13);
-    assertThat(runBatch(50, 1)).isEqualTo(26);
-    assertThat(runBatch(5, 5)).isEqualTo(5);
+
+    assertThat(runBatch(200, 5)).isEqualTo(101);
+    assertThat(runBatch(100, 5)).isEqualTo(100);
   }
 
   @Test
-  void absorbsABurstAgainAfterTheOverloadEnds() {
-    IntStream.range(0, 30).forEach(_ -> runBatch(50, 5));
+  void absorbsABurstAgainAfterTheBacklogEnds() {
+    IntStream.range(0, 30).forEach(_ -> runBatch(200, 5));
     loop.advanceTime(SECONDS.toNanos(1));
 
-    assertThat(runBatch(5, 5)).isEqualTo(5);
-    assertThat(runBatch(50, 5)).isEqualTo(50);
-    assertThat(runBatch(50, 5)).isEqualTo(50);
+    assertThat(runBatch(200, 5)).isEqualTo(200);
+    assertThat(runBatch(200, 5)).isEqualTo(200);
   }
 
   @Test
   void admitsAFewRequestsThatEachExceedTheBudget() {
     for (int batch = 0; batch < 20; batch++) {
-      assertThat(runBatch(8, 300)).isEqualTo(8);
+      assertThat(runBatch(8, 600)).isEqualTo(8);
     }
-    assertThat(runBatch(20, 300)).isEqualTo(8);
+
+    assertThat(runBatch(20, 600)).isEqualTo(8);
   }
 
   @Test
-  void shortBatchesBetweenLongOnesDoNotHideOverload() {
+  void shortBatchesBetweenLongOnesDoNotHideABacklog() {
     for (int batch = 0; batch < 8; batch++) {
       runBatch(50, 5);
       runBatch(2, 5);
     }
 
-    assertThat(runBatch(50, 5)).isEqualTo(8);
+    assertThat(runBatch(200, 5)).isEqualTo(101);
   }
 
   @Test
   void separateBurstsDoNotAddUp() {
     for (int burst = 0; burst < 20; burst++) {
-      assertThat(runBatch(50, 5)).isEqualTo(50);
+      assertThat(runBatch(200, 5)).isEqualTo(200);
       loop.advanceTime(MILLISECONDS.toNanos(150));
     }
   }
 
   @Test
-  void oneLongPauseIsNotOverload() {
+  void oneLongPauseIsNotABacklog() {
     runBatch(1, 10_000);
 
-    assertThat(runBatch(50, 5)).isEqualTo(50);
+    assertThat(runBatch(200, 5)).isEqualTo(200);
   }
 
   @Test
-  void queuesLongerAfterASiteLossAndShedsWritesFirst() {
-    isClusterRecovering = true;
+  void readsQueueLongerThanWrites() {
+    writes = false;
     for (int batch = 0; batch < 10; batch++) {
       assertThat(runBatch(300, 5)).isEqualTo(300);
     }
+
     assertThat(runBatch(1000, 5)).isEqualTo(401);
-    writes = true;
-    assertThat(runBatch(300, 5)).isEqualTo(101);
   }
 
   /** Returns the number of admitted requests. A refusal takes no time. */
