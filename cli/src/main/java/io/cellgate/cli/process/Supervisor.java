@@ -8,6 +8,7 @@ import io.cellgate.transport.Service;
 import io.cellgate.transport.netty.NettyEventLoop;
 import io.cellgate.transport.netty.NettyNetwork;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -19,6 +20,12 @@ import org.slf4j.LoggerFactory;
 final class Supervisor {
   private static final Logger LOGGER = LoggerFactory.getLogger(Supervisor.class);
 
+  /** The CPU time that the optimizing compiler needs for the hottest code. */
+  private static final Duration NODE_WARMUP_CPU_TIME = Duration.ofSeconds(2);
+
+  private static final Duration ROUTER_WARMUP_CPU_TIME = Duration.ofSeconds(6);
+
+  private final CompilerPriority compilerPriority;
   private final OldGenerationLimit oldGenerationLimit = new OldGenerationLimit();
   private final ProcessContext context;
   private final ProcessController controller;
@@ -27,6 +34,9 @@ final class Supervisor {
   Supervisor(ProcessContext context, ProcessController controller) {
     this.context = context;
     this.controller = controller;
+    this.compilerPriority =
+        new CompilerPriority(
+            context.process().isRouter() ? ROUTER_WARMUP_CPU_TIME : NODE_WARMUP_CPU_TIME);
     this.owner = ProcessOwner.read(context.config());
   }
 
@@ -57,6 +67,7 @@ final class Supervisor {
   /** Runs about once a second. */
   void runChecks() {
     oldGenerationLimit.collectIfExceeded();
+    compilerPriority.lowerIfWarm();
     controller.reloadFaults();
     if (owner != null && !owner.isAlive()) {
       LOGGER.info("Stopping, because the process that owns this temporary cluster has exited");
