@@ -67,7 +67,9 @@ final class ShardLinks {
     int bestIndex = -1;
     Rank bestRank = Rank.UNUSABLE;
 
-    for (int index = 0; index < links.size(); index++) {
+    // From the last copy, which is the last to become primary, so reads keep a warm one in a
+    // failover.
+    for (int index = links.size() - 1; index >= 0; index--) {
       Rank rank = route.getRank(index, position);
       if (rank == Rank.UNUSABLE
           || bestRank.isBetterThan(rank)
@@ -76,8 +78,7 @@ final class ShardLinks {
           || (rank.isPrimary() && !hasPrimaryBudget())) {
         continue;
       }
-      // Reads stay on the first copy, where they share packets and caches, unless its queue is
-      // longer.
+      // Reads stay on one copy, where they share packets and caches, unless its queue is longer.
       // That steers around a slow copy before any report shows it.
       if (rank != bestRank
           || links.get(index).getPendingCount() < links.get(bestIndex).getPendingCount() - 1) {

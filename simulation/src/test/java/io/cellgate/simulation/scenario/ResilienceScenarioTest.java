@@ -105,9 +105,10 @@ class ResilienceScenarioTest extends Scenario {
     assertThat(getDurationMillis(waiter)).isGreaterThan(5500);
   }
 
-  @Test
-  void readsAvoidAPausedReplicaWithinASecond() {
-    addFault(getCopy(0, 1).pause());
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void readsAvoidAPausedReplicaWithinASecond(int copyIndex) {
+    addFault(getCopy(0, copyIndex).pause());
     List<SessionRecord> reads = runRounds(120, _ -> start("b", planRead(Mode.CUT, X)));
 
     assertThat(reads).allMatch(read -> read.isSuccessful() && getDurationMillis(read) <= 20);
