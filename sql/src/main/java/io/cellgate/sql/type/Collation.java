@@ -4,6 +4,7 @@ import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.sql.SqlError;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,7 @@ public enum Collation {
 
   public static final Collation DEFAULT = AI_CI_0900;
 
+  private static final Pattern ALIAS_PREFIX = Pattern.compile("^(utf8|utf8mb3|ascii)_");
   private static final int MAX_ONE_BYTE_WEIGHT = 0x7F;
   private static final int MAX_TWO_BYTE_WEIGHT = 0x3FFF;
   private static final int PADDING_THEN_LOWER = 1;
@@ -38,8 +40,7 @@ public enum Collation {
 
   /** Returns the named collation. Those of utf8mb3 and ascii map to their utf8mb4 supersets. */
   public static Collation forName(String name) {
-    String canonical =
-        name.toLowerCase(Locale.ROOT).replaceFirst("^(utf8|utf8mb3|ascii)_", "utf8mb4_");
+    String canonical = ALIAS_PREFIX.matcher(name.toLowerCase(Locale.ROOT)).replaceFirst("utf8mb4_");
     for (Collation collation : values()) {
       if (collation.sqlName.equals(canonical)) {
         return collation;
