@@ -1,6 +1,7 @@
 package io.cellgate.cli.admin;
 
 import io.cellgate.node.NodeStatus;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,9 @@ public record ServerStatus(String problem, @Nullable NodeStatus node, @Nullable 
    *
    * @param cutAgeNanos how far {@code siteCut} is behind the router's clock; -1 if there is none
    * @param unavailableShardCount the shards with no primary or no readable copy known to the router
+   * @param avoidedCopyIds the copies in the router's site that lag, are silent or cannot serve
+   *     reads
    */
-  public record Router(long siteCut, long cutAgeNanos, int unavailableShardCount) {}
+  public record Router(
+      long siteCut, long cutAgeNanos, int unavailableShardCount, List<String> avoidedCopyIds) {}
 }

@@ -23,7 +23,8 @@ record RouterServer(ClusterMonitor monitor) implements Server {
         new ServerStatus.Router(
             status.siteCut(),
             hasCut ? Math.max(0, status.siteCutAgeNanos()) : -1,
-            unavailableCount));
+            unavailableCount,
+            status.avoidedCopyIds()));
   }
 
   @Override

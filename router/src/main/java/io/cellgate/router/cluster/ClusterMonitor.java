@@ -5,8 +5,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.cellgate.core.position.PositionClock;
 import io.cellgate.core.runtime.Counters;
 import io.cellgate.core.runtime.EventLoop;
+import io.cellgate.core.topology.NodeSpec;
 import io.cellgate.core.topology.RouterSpec;
 import io.cellgate.core.topology.Topology;
+import io.cellgate.router.cluster.ShardRoute.Rank;
 import io.cellgate.transport.Network;
 import io.cellgate.transport.protocol.CopyReport;
 import java.util.List;
@@ -109,7 +111,12 @@ public final class ClusterMonitor {
                     route.primaryIndex(),
                     route.copies().stream().map(ShardRoute.Copy::closedPosition).toList()))
             .toList();
-    return new RouterStatus(cut, clock.getPosition() - cut, statuses);
+    List<String> avoidedCopyIds =
+        IntStream.range(0, copyIndexByNode.length)
+            .filter(this::isAvoidedLocalCopy)
+            .mapToObj(nodeIndex -> topology.getNodes().get(nodeIndex).id())
+            .toList();
+    return new RouterStatus(cut, clock.getPosition() - cut, statuses, avoidedCopyIds);
   }
 
   /** Injects a fault: RESOLVE follows a decision only after {@code delayNanos}. 0 removes it. */
@@ -157,6 +164,12 @@ public final class ClusterMonitor {
 
   Counters getCounters() {
     return counters;
+  }
+
+  private boolean isAvoidedLocalCopy(int nodeIndex) {
+    NodeSpec node = topology.getNodes().get(nodeIndex);
+    Rank rank = getRoute(node.shard()).copies().get(copyIndexByNode[nodeIndex]).rankIfBehind();
+    return node.site().equals(spec.site()) && !rank.isBetterThan(Rank.LAGGING);
   }
 
   private void recordReport(int nodeIndex, CopyReport report) {

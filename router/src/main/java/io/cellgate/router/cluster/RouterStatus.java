@@ -7,8 +7,10 @@ import java.util.List;
  *
  * @param siteCut 0 until the first reports arrive
  * @param siteCutAgeNanos how far {@code siteCut} is behind this process's position clock
+ * @param avoidedCopyIds the copies in this site that lag, are silent or cannot serve reads
  */
-public record RouterStatus(long siteCut, long siteCutAgeNanos, List<Shard> shards) {
+public record RouterStatus(
+    long siteCut, long siteCutAgeNanos, List<Shard> shards, List<String> avoidedCopyIds) {
   /**
    * One shard, in shard order.
    *
