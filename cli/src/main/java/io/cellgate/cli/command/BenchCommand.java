@@ -205,7 +205,10 @@ final class BenchCommand implements Callable<Integer> {
     if (!loadOnly) {
       progress.println(
           "Running for " + warmup.plus(options.duration()).toSeconds() + " s, then reconciling...");
-      BenchCluster.limitClientThreads(benchmark);
+      // In a scenario, the logins of moving clients would occupy the few threads of all clients.
+      if (scenario == null) {
+        BenchCluster.limitClientThreads(benchmark);
+      }
       Supplier<Map<String, ServerUsage>> usage =
           () -> clientIndex == 0 ? BenchCluster.getUsage(admin.getStatus()) : Map.of();
       BenchmarkResult result =

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ public final class JsonReport {
       Summary summary,
       @Nullable ScenarioReport scenario,
       List<TimelineRow> timeline,
+      Map<Integer, RequestSummary> tokenlessReadsBySecond,
       BenchmarkResult result) {}
 
   record TimelineRow(int second, RequestClass requestClass, String site, RequestSummary requests) {}
@@ -37,7 +39,12 @@ public final class JsonReport {
       throws JsonProcessingException {
     return MAPPER.writeValueAsString(
         new Document(
-            FORMAT_VERSION, Summary.compute(result), scenario, createTimeline(result), result));
+            FORMAT_VERSION,
+            Summary.compute(result),
+            scenario,
+            createTimeline(result),
+            result.summarizeSeconds(key -> key.requestClass().isTokenlessRead()),
+            result));
   }
 
   public static BenchmarkResult parse(String json) throws JsonProcessingException {

@@ -25,6 +25,11 @@ public enum RequestClass {
     return label;
   }
 
+  /** Returns whether this is a class of the mix that never waits for a write. */
+  public boolean isTokenlessRead() {
+    return this == POINT_READ || this == READ_TRANSACTION;
+  }
+
   public boolean isRead() {
     return read;
   }

@@ -34,7 +34,7 @@ final class SiteLossScenario implements FaultScenario {
   private final ScenarioContext context;
   private final Fault fault;
   private final String site;
-  private String probeTable = "";
+  private List<String> probeStatements = List.of();
   private double writeOutageSeconds;
 
   SiteLossScenario(ScenarioContext context, Fault fault) {
@@ -45,7 +45,13 @@ final class SiteLossScenario implements FaultScenario {
 
   @Override
   public void prepare() throws SQLException, InterruptedException {
-    probeTable = context.recreateTable("write_probes", "id BIGINT PRIMARY KEY");
+    String table = context.recreateTable("write_probes", "id BIGINT PRIMARY KEY");
+    // Each execution changes the row, so that it must commit a log entry.
+    probeStatements =
+        IntStream.range(0, context.getShardCount())
+            .mapToObj(
+                shard -> "REPLACE INTO %s VALUES (%s)".formatted(table, context.findKey(shard)))
+            .toList();
   }
 
   @Override
@@ -61,9 +67,7 @@ final class SiteLossScenario implements FaultScenario {
       case PAUSE -> context.launcher().pauseProcesses(ids);
     }
     Tasks.runAll(
-        IntStream.range(0, context.getShardCount())
-            .<Tasks.Task>mapToObj(shard -> () -> writeToShard(shard))
-            .toList(),
+        probeStatements.stream().<Tasks.Task>map(sql -> () -> executeProbe(sql)).toList(),
         List.of());
     writeOutageSeconds = control.getElapsedSeconds() - startSecond;
     control.recordEvent("every shard has saved a write");
@@ -76,11 +80,9 @@ final class SiteLossScenario implements FaultScenario {
     }
   }
 
-  private void writeToShard(int shard) throws SQLException, InterruptedException {
+  private void executeProbe(String sql) throws SQLException, InterruptedException {
     try (RetryingConnection connection = context.connectOutsideSite()) {
-      // Each execution changes the row, so that it must commit a log entry.
-      connection.execute(
-          "REPLACE INTO %s VALUES (%s)".formatted(probeTable, context.findKey(shard)));
+      connection.execute(sql);
     }
   }
 

@@ -52,7 +52,7 @@ record Window(BenchmarkResult result, List<HealthSample> health, Predicate<Inter
   }
 
   Window selectTokenlessReads() {
-    return selectClasses(RequestClass.POINT_READ, RequestClass.READ_TRANSACTION);
+    return new Window(result, health, filter.and(key -> key.requestClass().isTokenlessRead()));
   }
 
   Window selectWrites() {
