@@ -187,9 +187,10 @@ class ResilienceScenarioTest extends Scenario {
     assertThat(getCopy(0, 0).findStatus().replication().term()).isEqualTo(term);
   }
 
-  @Test
-  void transactionIsNotRefusedByAReplicaThatHasJustCaughtUp() {
-    Cancellable pause = getCopy(0, 1).pause();
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void transactionIsNotRefusedByAReplicaThatHasJustCaughtUp(int copyIndex) {
+    Cancellable pause = getCopy(0, copyIndex).pause();
     runForMillis(8000);
     Statement scan = Statement.create(Kind.SCAN, X);
     List<SessionRecord> reads =
