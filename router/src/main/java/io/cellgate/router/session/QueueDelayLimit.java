@@ -1,6 +1,7 @@
 package io.cellgate.router.session;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
  * Limits how long a request may have queued for an event loop that open-loop clients overload.
@@ -26,6 +27,9 @@ final class QueueDelayLimit {
    */
   private static final int SURGE_ONSET_WINDOW_COUNT = 5;
 
+  /** Congestion this soon after an overload continues it, and so also has the earlier onset. */
+  private static final long REENTRY_NANOS = SECONDS.toNanos(10);
+
   /** This many logins in a window may be a lost site's clients, so they postpone the onset. */
   private static final int LOGIN_BURST_COUNT = 16;
 
@@ -49,6 +53,7 @@ final class QueueDelayLimit {
 
   private final OpenLoopDetector openLoopDetector;
   private long windowStartNanoTime;
+  private long lastOverloadNanoTime;
   private long longBatchSumNanos;
   private long lastBatchNanos;
   private int requestCount;
@@ -60,12 +65,13 @@ final class QueueDelayLimit {
   /** Requests per nanosecond, refused ones included. */
   private double requestRate;
 
-  /** The highest recent {@link #requestRate} at which nothing was refused. */
+  /** The highest recent {@link #requestRate} outside an overload and its reentry time. */
   private double peakServedRate;
 
   QueueDelayLimit(long nanoTime) {
     this.openLoopDetector = new OpenLoopDetector(nanoTime);
     this.windowStartNanoTime = nanoTime;
+    this.lastOverloadNanoTime = nanoTime - REENTRY_NANOS;
   }
 
   void recordCommand(long thinkTimeNanos) {
@@ -103,7 +109,11 @@ final class QueueDelayLimit {
   private void finishWindow(long now) {
     long durationNanos = now - windowStartNanoTime;
     requestRate += WINDOW_WEIGHT * ((double) requestCount / durationNanos - requestRate);
-    if (!isOverloaded()) {
+    if (isOverloaded()) {
+      lastOverloadNanoTime = now;
+    }
+    boolean wasOverloaded = now - lastOverloadNanoTime < REENTRY_NANOS;
+    if (!wasOverloaded) {
       peakServedRate = Math.max(requestRate, peakServedRate * PEAK_DECAY_FACTOR);
     }
     boolean isOpenLoop = openLoopDetector.finishWindow(windowStartNanoTime, now, isOverloaded());
@@ -111,15 +121,15 @@ final class QueueDelayLimit {
     boolean isCongested =
         longBatchPercent >= CONGESTED_LONG_BATCH_PERCENT && loginCount < LOGIN_BURST_COUNT;
     congestedWindowCount = isCongested ? congestedWindowCount + 1 : 0;
-    limitNanos = computeNextLimitNanos(longBatchPercent);
+    limitNanos = computeNextLimitNanos(longBatchPercent, wasOverloaded);
     windowStartNanoTime = now;
     requestCount = 0;
     longBatchSumNanos = 0;
     loginCount = 0;
   }
 
-  private long computeNextLimitNanos(long longBatchPercent) {
-    boolean startsEarly = isOverloaded() || openLoopDetector.isSurging();
+  private long computeNextLimitNanos(long longBatchPercent, boolean wasOverloaded) {
+    boolean startsEarly = wasOverloaded || openLoopDetector.isSurging();
     if (congestedWindowCount >= (startsEarly ? SURGE_ONSET_WINDOW_COUNT : ONSET_WINDOW_COUNT)) {
       return MIN_LIMIT_NANOS;
     }

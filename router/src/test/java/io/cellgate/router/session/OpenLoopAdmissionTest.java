@@ -83,6 +83,16 @@ class OpenLoopAdmissionTest {
   }
 
   @Test
+  void overloadResumesAfterHalfASecondAndLasts() {
+    startOverload();
+    runBatches(MEDIUM_BATCH, 8000);
+
+    assertThat(runBatches(LONG_BATCH, 500)).isZero();
+    assertThat(runBatches(LONG_BATCH, 100)).isGreaterThan(90);
+    assertThat(runBatches(MEDIUM_BATCH, 300)).isGreaterThan(90);
+  }
+
+  @Test
   void limitFallsWhenLongBatchesReturn() {
     startOverload();
     runBatches(MEDIUM_BATCH, 1200);
