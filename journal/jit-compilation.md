@@ -30,7 +30,7 @@ options in each site of one run: two cores per site, 11,000 or 14,000 reads/s, t
 | ZGC in the load generator | | | Worse p99 on its two cores |
 
 Routers get both no traps and less inlining, since the two together cost little more than either. Nodes get only less inlining: their
-compilers ran at nice 10 during these measurements, and loops over rows need traps to drop their range checks. C1 alone would slow every
+compilers ran at nice 10 during these measurements, and we expected loops over rows to need traps. C1 alone would slow every
 scan and export for as long as the process runs.
 
 The price is about a tenth of a warm router's CPU. We pay it because capacity is planned for the minute after a site loss, and
@@ -41,8 +41,55 @@ it was 14% (38% of user time), and sysbench gave 33,000 to 36,300 reads per CPU 
 -XX:PerMethodTrapLimit=100 -XX:PerBytecodeTrapLimit=4 -XX:FreqInlineSize=325 -XX:InlineSmallCode=2500 -XX:MaxInlineLevel=15
 ```
 
+## Nodes without traps: tried and reverted
+
+`-Xlog:jit+compilation,deoptimization` showed that in the 2 s after a site loss a follower discarded 16 optimized methods and the new primary 33: Netty's read and
+flush paths, the consensus poll and the apply loop. A closed connection and an election are branches that they had never taken. That looked like a clear cause, and removing it gained nothing.
+With one core per site and 8,000 reads/s, the worst second's p99 after a site loss was 1,065, 606 and 489 ms without traps, and 500, 479 and 257 ms with them. With two cores
+it was 48 against 54 ms. We suppose that larger code, which is slower to run and to compile, costs more than the few deoptimizations.
+
+Other costs, side by side on 5 cores each, one run: exports ran at the same 62 to 71 MB/s. Seven scans of 100,000 rows took 0 to 25% longer, median 8%, but
+MariaDB's times on the same two sets of cores differed by as much.
+
+C2 also turns unused exception handlers into traps, whatever the trap limit. `-XX:-ProfileExceptionHandlers` took the load generator from 393 deoptimizations after the
+loss to 24, and routers have it too.
+
+## The optimizing compiler's priority
+
+With one core per site, the router's loop had 11 to 15% of the core after a site loss, and was runnable but waiting for 82 to 91% of the time. The five nodes'
+compilers had 26 to 39%. Linux shares a core per thread, and the router is one thread among up to 18.
+
+Site a killed at 11,000 reads/s, each variant once on each of three virtual machines. The p99 is that of the survivors' reads without a token.
+
+| Variant | Worst second's p99, ms | Median second's | Writes resume, s |
+|---|---|---|---|
+| Normal priority | 1,942, 1,835, 1,769 | 561, 191, 104 | 2.4, 2.6, 2.5 |
+| C2 at nice 8 with `SCHED_BATCH`, from the start | 1,147, 668, 778 | 39, 77, 114 | 1.6, 2.0, 1.9 |
+| C2 at nice 19 and C1 at 5, from the end of the warmup | 1,004, 1,188, 403 | 166, 42, 43 | 2.0, 1.8, 1.9 |
+
+A low priority from the start failed on a slower machine: the router's compiler got 5% of the core, the code stayed slow, the core stayed saturated, and
+26,066 reads timed out. So **a process lowers C2 only once that has used 2 s of CPU on a node, or 6 s on a router**. C2 takes the hottest methods first, and under
+this load that point came after about a minute. The measure is CPU time and not age, because an idle process stays cold. C1 keeps its priority, since it
+gets a new primary out of the interpreter, so the JVM's `CompilerThreadPriority` does not serve.
+
+In two pairs of runs at 8,000 reads/s, nice 8 gave worst seconds of 1,499 and 2,392 ms, and nice 15 gave 1,028 and 594. The limit is priority inversion: a safepoint waits for a
+starved compiler thread, and a primary's lease is 800 ms. The longest wait was 85 ms at nice 8 and 144 ms at nice 15, so we chose 13. With C1 lowered too, it had been 750 ms at nice 10.
+
+With two cores per site and 5,000 reads/s, one run each, with the load generator's compilers changed too:
+
+| Both compilers | Worst second's p99, ms |
+|---|---|
+| Normal priority | 144 |
+| Nice 5 | 101 |
+| Nice 5, `SCHED_BATCH` and a 10 ms slice | 70 |
+| `SCHED_IDLE` | 37, and 30 in a second run |
+
+`SCHED_IDLE` is best, because a waking loop treats that core as free. We did not take it: its weight is 3 against 1,024, so the inversion on a saturated core would outlast the
+lease, and an unprivileged process cannot leave it again.
+
 ## Wrong guesses
 
-- We expected a lower compiler priority to help, and it does the opposite on a saturated core.
+- We expected a lower compiler priority to help, found the opposite on a saturated core, and concluded too much: it hurts before the hot code is compiled, and helps afterwards.
+- A 0.5 ms scheduler slice for the event loops, with the router at nice -5, was the worst variant: 3,457 ms against 950. That run also logged every compilation.
 - A regression between two builds was suspected when runs were saturated before their fault. The same build does that on a slow
   machine and not on a fast one.
