@@ -62,7 +62,7 @@ were added because no test failed.
 | `hedging` | `readsAvoidAPausedReplicaWithinASecond` |
 | `transfer-gate` | `drainingASiteRollsBackNoTransaction` |
 
-`primary-slices` was not run switched off; [site loss at peak](site-loss-at-peak.md) has the runs before and after it.
+`primary-slices` switched off did no harm; [site loss at peak](site-loss-at-peak.md#the-new-primarys-slices-switched-off) has the runs.
 
 The hot row has no switch: its defence, passing locks on at append, is the commit protocol. Waiting reads have none
 either, as they hold no thread by construction. The token scenario did find a cost: 10,000 waiting reads each ran a timer

@@ -39,12 +39,70 @@ While a site is down, a real overload of the other two shows as latency and clie
 2 s. We first limited the queueing to a minute after the loss. But a virtual machine can lose half its speed for seconds, and
 refusing reads gains little here: a refusal costs nearly as much as an answer ([overload](overload.md)).
 
+## Reads that queued for seconds
+
+After those fixes no read was refused, but reads waited for 1.3 to 8 s. We added each thread's run queue delay to the timeline, and an independent client
+with one connection and its own core, which tells the cluster's latency from the load generator's. Figures are the survivors' p99 in the worst second, for reads without a token.
+
+| Change | How we knew | Gain by itself | Kept |
+|---|---|---|---|
+| [A low priority for the optimizing compiler, once warm](jit-compilation.md#the-optimizing-compilers-priority) | The router's loop waited for its core up to 91% of the time | 1,769 to 1,942 ms became 668 to 1,147, and writes resumed 0.6 s sooner | Yes |
+| Grow the descriptor table before the JVM starts | `SELECT 1` on the independent connection stalled once for 27 to 30 ms, 1.5 to 2 s after the loss, in four of five runs. No collection, safepoint or class load was near it. Linux waits for an RCU grace period when it doubles the table of a multithreaded process | The stall has not come back. That second's point read p99 went from 22 and 34 ms to 11 | Yes |
+| Read from the local replica that is last in the order of succession | The first one becomes primary, which moves its reads to a cold copy | None measurable: 489 to 1,065 ms against 553 and 664 | Yes: it costs nothing |
+| Compile the collation pattern once | `Pattern.compile` was among the methods compiled during the logins | Not measured | Yes |
+| [No JIT traps on nodes](jit-compilation.md#nodes-without-traps-tried-and-reverted) | 16 to 33 methods deoptimized per node | A loss: 489 to 1,065 ms against 257 to 500 | No |
+| Serve new connections only in spare time | See below | None | No |
+
+### New connections in spare time
+
+`alternatives/new-connection-queue.patch` runs a new connection's input, TLS included, in slices of 0.5 ms between the established connections' passes, up to a maximum delay.
+
+| Setting | With the queue | Without |
+|---|---|---|
+| One core per site, at most 250 ms: worst second | 586, 1,786, 610 ms | 651, 1,335, 438 ms |
+| The same: writes resume | 1.8, 2.6, 2.0 s | 1.5, 1.8, 1.4 s |
+| The same: the moved clients' point read p99 | 1,688, 3,506, 354 ms | 741, 819, 514 ms |
+| Two cores per site, at most 20 ms: worst second | 75, 110, 56, 58 ms | 79, 97, 64, 93 ms |
+
+We were sure that this was the main fix. But the order within the router's loop matters little when the loop as a whole waits for its core, and deferring the moved clients only
+concentrates the backlog on them. These clusters have no TLS, whose handshakes might change the result.
+
+### The load generator was part of the queue
+
+| Cause | Evidence | Change |
+|---|---|---|
+| G1's pauses | A p99 of 41 to 46 ms in all three sites in one second, with a collection in the client | ZGC in scenario runs |
+| Its JIT | 393 deoptimizations, and up to 1.25 cores of compiling in the first 2 s | No handler traps, less inlining, and probe keys computed beforehand: 0.2 to 0.7 cores for 1 s |
+| The moving clients' logins ran on its two or three carrier threads | In the first second, all sites had a median of 200 ms while the routers had idle time | Scenarios use all the client's cores |
+
+So part of the improvement over the earlier figures belongs to the measurement. The compiler priority's own gain was measured with the old client.
+Rehearsing a move of 3% of the clients during the warmup gained nothing (73 and 79 ms), and was dropped.
+
+### The new primary's slices, switched off
+
+Six alternating runs on two machines, with one core per site and 14,000 reads/s:
+
+| Slices | Writes resume | Worst second |
+|---|---|---|
+| On | 2.1, 1.8, 2.0 s | 1,221, 375, 823 ms |
+| Off | 1.7, 1.6, 1.8 s | 696, 322, 696 ms |
+
+So the gain in the first table is not confirmed: with the compilers out of the way, slices cost about 0.3 s. They stay only as a bound on one pass of the loop, which must
+stay below the 800 ms lease whatever the backlog.
+
+### Other wrong guesses
+
+- The router's cache does not empty in a failover. A held cut keeps it valid, and 70% of a whole run's shard reads hit.
+- A slow disk needs no detection. A follower applies what a quorum has committed without waiting for its own fsync, so its lag stayed below 270 ms and it kept serving.
+  The scenario now times the detection directly, from the router's list of avoided copies.
+
 ## What is left
 
-A follower has never run the write path, so a new primary interprets it. In the 4 s after an election, a profile had 400 ms in the
-interpreter, of 860 ms outside the compilers. On a saturated core that makes the difference between 1.3 and 2.5 s. Running the C1
-thread at normal priority changed nothing (2.6 against 2.5 s), because the backlog is gone before most methods reach their threshold.
-Followers could execute sample writes and discard them; we did not try that.
+With two cores per site, the second of the loss still has a p99 of 50 to 100 ms. The independent connection's slowest read in that second took 11 to 30 ms, so more than half is the load
+generator, whose two cores run about 500 logins at once. The rest is the router's own login burst and about 0.5 s of compiling per site.
 
-The failover, about 1,300 logins and this backlog all arrive in the same two seconds. At 80% load the survivors need 10 s or more to work them
-off, and reads wait meanwhile.
+Above about 3,000 commands per second and thread, [pacing](loop-pacing.md) takes a six-statement transaction's median from 1.3 to 6 ms. That, not the CPU, sets the capacity at a p99 of 10 ms.
+
+A follower has never run the write path, so a new primary interprets it. With two cores per site that costs about 0.15 s in its loop and 0.4 s in its compilers.
+Followers could execute sample writes and discard them, or replay a training run's profiles. We built neither: every one of 1,280 processes would pay at each start, and a
+start is when a restarted site has the least CPU to spare.
