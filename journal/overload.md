@@ -64,7 +64,7 @@ backlog or a cold cache carries over from the previous option, so the latencies 
 Lowering the nodes' priority, so that the router gets more of the shared core, changed little: the nodes took 39% by default, 37% at nice 5 and 35%
 with `SCHED_BATCH`, and the point read p99 was 117, 112 and 212 ms. We did not try to bound the requests in flight to nodes, since the queue was not there.
 
-@@FINAL@@
+
 ## The first design
 
 `alternatives/batch-time-admission.patch` restores it. Its budgets for a recovery remain, and now also apply to closed-loop clients.
