@@ -90,3 +90,13 @@ For comparison with the rows of [performance.md](../docs/performance.md), by its
 |---|---|---|
 | sysbench, prepared | 14,000 to 15,000 | 62,000 to 64,000 reads/s |
 | The mix at 40,000 reads/s, without a cache | 2,630 to 2,680 | 15.0 to 15.2 server cores, point read p99 of 12 ms, staleness p99 of 97 to 108 ms |
+
+## The cost of the site-loss and overload work
+
+The mix at 120,000 reads/s, alternating three times on one 32-core machine, before and after the changes to admission control, compiler priority and replica choice.
+Neither difference exceeds the older commit's range.
+
+| Commit | Reads per CPU second | Point read p99, ms |
+|---|---|---|
+| f5daf62 | 13,112, 13,685, 14,940 | 8.4, 7.0, 6.2 |
+| ff98984 | 13,414, 13,553, 14,007 | 6.5, 6.5, 5.9 |
