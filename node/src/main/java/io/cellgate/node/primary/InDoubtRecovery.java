@@ -13,9 +13,11 @@ import io.cellgate.transport.protocol.NodeLink;
 import io.cellgate.transport.protocol.Reply.Outcome;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.TransactionId;
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 
 /** Decides the transactions whose RESOLVE is overdue by asking their other participants. */
 final class InDoubtRecovery {
@@ -37,9 +39,21 @@ final class InDoubtRecovery {
    */
   private static final int EARLIER_TERM_TIMEOUT_DIVISOR = 3;
 
+  /**
+   * Per maintenance run, for transactions with more participants than deciders. Without these
+   * limits a backlog of them stalls each new primary until it is deposed. See journal/scale.md.
+   */
+  private static final int MAX_WIDE_REQUESTS_PER_RUN = 1000;
+
+  private static final int MAX_NEW_LINKS_PER_RUN = 100;
+
   private static final class Inquiry {
     final CommitTally tally;
     long nextAttemptNanoTime;
+    boolean isFirstAttempt = true;
+
+    /** The shards that the present attempt has yet to ask. */
+    final Queue<Integer> unaskedShards = new ArrayDeque<>();
 
     Inquiry(CommitTally tally, long nextAttemptNanoTime) {
       this.tally = tally;
@@ -54,6 +68,8 @@ final class InDoubtRecovery {
   private final long termStartPosition;
   private final Map<TransactionId, Inquiry> inquiries = new LinkedHashMap<>();
   private final Map<String, NodeLink> links = new LinkedHashMap<>();
+  private int wideRequestCount;
+  private int newLinkCount;
 
   InDoubtRecovery(NodeContext context, Topology topology, Network network, CommitLog commits) {
     this.context = context;
@@ -64,6 +80,8 @@ final class InDoubtRecovery {
   }
 
   void inquireOverdue() {
+    wideRequestCount = 0;
+    newLinkCount = 0;
     inquiries.keySet().removeIf(id -> !commits.isUnresolved(id));
     for (ShardState.Prepared prepared : context.state().getPrepared()) {
       long ageNanos = context.clock().getPosition() - prepared.intent().getPosition();
@@ -101,29 +119,50 @@ final class InDoubtRecovery {
     Inquiry inquiry =
         inquiries.computeIfAbsent(
             id, _ -> new Inquiry(new CommitTally(participants), now + delayNanos));
-    if (now - inquiry.nextAttemptNanoTime < 0) {
-      return;
+    boolean isWide = participants.size() > deciders.size();
+    if (inquiry.unaskedShards.isEmpty()) {
+      if (now - inquiry.nextAttemptNanoTime < 0) {
+        return;
+      }
+      recordOutcome(
+          id,
+          context.spec().shard(),
+          new Outcome(Outcome.State.PREPARED, prepared.intent().getPosition()));
+      // After a failover the other decider usually has the decision, so it is asked alone at first.
+      boolean asksAll =
+          deciders.contains(context.spec().shard()) && !(isWide && inquiry.isFirstAttempt);
+      inquiry.unaskedShards.addAll(asksAll ? inquiry.tally.getUndecidedShards() : deciders);
+      inquiry.isFirstAttempt = false;
+    }
+    while (!inquiry.unaskedShards.isEmpty() && (!isWide || hasWideBudget())) {
+      int shard = inquiry.unaskedShards.remove();
+      askShard(id, shard);
+      if (isWide) {
+        wideRequestCount += topology.getCopies(shard).size();
+      }
     }
     inquiry.nextAttemptNanoTime =
         now + delayNanos + Math.clamp(ageNanos / 20, MIN_RETRY_NANOS, MAX_RETRY_NANOS);
-    recordOutcome(
-        id,
-        context.spec().shard(),
-        new Outcome(Outcome.State.PREPARED, prepared.intent().getPosition()));
-    List<Integer> askedShards =
-        deciders.contains(context.spec().shard()) ? inquiry.tally.getUndecidedShards() : deciders;
-    for (int shard : askedShards) {
-      // All copies at once: only the primary answers, and a silent former primary delays nothing.
-      for (NodeSpec copy : topology.getCopies(shard)) {
-        getLink(copy.id())
-            .call(
-                new Request.Inquire(id, true),
-                reply -> {
-                  if (reply instanceof Outcome outcome) {
-                    recordOutcome(id, shard, outcome);
-                  }
-                });
+  }
+
+  private boolean hasWideBudget() {
+    return wideRequestCount < MAX_WIDE_REQUESTS_PER_RUN && newLinkCount < MAX_NEW_LINKS_PER_RUN;
+  }
+
+  /** Asks all copies at once: only the primary answers, and a silent former one delays nothing. */
+  private void askShard(TransactionId id, int shard) {
+    for (NodeSpec copy : topology.getCopies(shard)) {
+      if (!links.containsKey(copy.id())) {
+        newLinkCount++;
       }
+      getLink(copy.id())
+          .call(
+              new Request.Inquire(id, true),
+              reply -> {
+                if (reply instanceof Outcome outcome) {
+                  recordOutcome(id, shard, outcome);
+                }
+              });
     }
   }
 

@@ -1,5 +1,6 @@
 package io.cellgate.simulation.scenario;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.simulation.cluster.ClusterConfig;
@@ -8,8 +9,13 @@ import io.cellgate.simulation.runtime.SimulatedProcess;
 import io.cellgate.simulation.workload.Row;
 import io.cellgate.transport.protocol.NodeLink;
 import io.cellgate.transport.protocol.Request;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -26,8 +32,7 @@ final class WideCommitScenarioTest extends Scenario {
   @CsvSource({"PREPARE, 1, 0", "PREPARE, 47, 0", "PREPARE, 48, 1", "RESOLVE, 1, 1"})
   void recoveryCostIsLinearInTheParticipantCount(
       CommitStep step, int count, int expectedWriteCount) {
-    Row[] rows =
-        IntStream.range(0, SHARD_COUNT).mapToObj(shard -> new Row(shard, 0)).toArray(Row[]::new);
+    Row[] rows = createRows(0);
     AtomicInteger inquiryCount = new AtomicInteger();
     addFault(
         cluster
@@ -45,5 +50,37 @@ final class WideCommitScenarioTest extends Scenario {
     // If every participant asked every other, one round would be 48 * 47 * 5 inquiries.
     assertThat(inquiryCount.get()).isBetween(1, 12 * SHARD_COUNT * COPY_COUNT);
     assertThat(countCommittedWrites(rows)).containsOnly(expectedWriteCount);
+  }
+
+  /** One burst of all inquiries would stall a real decider until it is deposed. */
+  @Test
+  void backlogIsRecoveredInBoundedBursts() {
+    int transactionCount = 16;
+    Map<List<Object>, Integer> inquiryCountsByBurst = new HashMap<>();
+    addFault(
+        cluster
+            .getNetwork()
+            .addSendListener((sender, _, message) -> {
+              if (message instanceof NodeLink.Frame frame
+                  && frame.body() instanceof Request.Inquire) {
+                inquiryCountsByBurst.merge(List.of(sender, scheduler.getTime()), 1, Integer::sum);
+              }
+            }));
+    getRouter("a").setResolveDelay(SECONDS.toNanos(60));
+    for (int key = 0; key < transactionCount; key++) {
+      start("a", planWrite(createRows(key)));
+    }
+    runForMillis(8000);
+
+    assertThat(Collections.max(inquiryCountsByBurst.values())).isLessThanOrEqualTo(1000);
+    assertThat(cluster.getCounters().getValues().get("node_recovered_transactions_total"))
+        .isEqualTo(transactionCount * SHARD_COUNT);
+    assertThat(countCommittedWrites(createRows(transactionCount - 1))).containsOnly(1);
+  }
+
+  private static Row[] createRows(int key) {
+    return IntStream.range(0, SHARD_COUNT)
+        .mapToObj(shard -> new Row(shard, key))
+        .toArray(Row[]::new);
   }
 }
