@@ -13,7 +13,7 @@ site's CPU to the survivors. Restarted processes must be pinned too, which `BASH
 | Two cores per site at 25,000 reads/s | The client's two cores saturate first, and all sites' latencies move together |
 
 No setup met a p99 of 10 ms in every second even without a fault, so there are two: one core per site for a real peak, and
-two at a moderate rate for latency. `ResilienceScenarioTest` checks the same limits in simulated time, without noise.
+two at a moderate rate for latency. The second now runs at 80% of the survivors' capacity at a p99 of 10 ms, and its run without a fault met that limit. `ResilienceScenarioTest` checks the same limits in simulated time, without noise.
 
 ## Errors in the measurement
 

@@ -49,7 +49,8 @@ With one core per site and 8,000 reads/s, the worst second's p99 after a site lo
 it was 48 against 54 ms. We suppose that larger code, which is slower to run and to compile, costs more than the few deoptimizations.
 
 Other costs, side by side on 5 cores each, one run: exports ran at the same 62 to 71 MB/s. Seven scans of 100,000 rows took 0 to 25% longer, median 8%, but
-MariaDB's times on the same two sets of cores differed by as much.
+MariaDB's times on the same two sets of cores differed by as much. Three alternating runs then put a full join at 1.24 to 1.38 times MariaDB's time, against 0.82 to 1.13 with traps,
+and a filter at 1.23 to 1.55 against 1.07 to 1.13. A count and a grouping were unchanged.
 
 C2 also turns unused exception handlers into traps, whatever the trap limit. `-XX:-ProfileExceptionHandlers` took the load generator from 393 deoptimizations after the
 loss to 24, and routers have it too.

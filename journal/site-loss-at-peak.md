@@ -47,7 +47,7 @@ with one connection and its own core, which tells the cluster's latency from the
 | Change | How we knew | Gain by itself | Kept |
 |---|---|---|---|
 | [A low priority for the optimizing compiler, once warm](jit-compilation.md#the-optimizing-compilers-priority) | The router's loop waited for its core up to 91% of the time | 1,769 to 1,942 ms became 668 to 1,147, and writes resumed 0.6 s sooner | Yes |
-| Grow the descriptor table before the JVM starts | `SELECT 1` on the independent connection stalled once for 27 to 30 ms, 1.5 to 2 s after the loss, in four of five runs. No collection, safepoint or class load was near it. Linux waits for an RCU grace period when it doubles the table of a multithreaded process | The stall has not come back. That second's point read p99 went from 22 and 34 ms to 11 | Yes |
+| Grow the descriptor table before the JVM starts | `SELECT 1` on the independent connection stalled once for 27 to 30 ms, 1.5 to 2 s after the loss, in three of five runs. No collection, safepoint or class load was near it. Linux waits for an RCU grace period when it doubles the table of a multithreaded process | The stall has not come back. That second's point read p99 went from 22 and 34 ms to 11 | Yes |
 | Read from the local replica that is last in the order of succession | The first one becomes primary, which moves its reads to a cold copy | None measurable: 489 to 1,065 ms against 553 and 664 | Yes: it costs nothing |
 | Compile the collation pattern once | `Pattern.compile` was among the methods compiled during the logins | Not measured | Yes |
 | [No JIT traps on nodes](jit-compilation.md#nodes-without-traps-tried-and-reverted) | 16 to 33 methods deoptimized per node | A loss: 489 to 1,065 ms against 257 to 500 | No |
@@ -96,10 +96,23 @@ stay below the 800 ms lease whatever the backlog.
 - A slow disk needs no detection. A follower applies what a quorum has committed without waiting for its own fsync, so its lag stayed below 270 ms and it kept serving.
   The scenario now times the detection directly, from the router's list of avoided copies.
 
+### The final runs
+
+`docs/resilience.md` lists them. On one machine at 22,500 reads/s, the build from before these changes, with its own load generator, had a worst second of 1,417 ms and the new one 877; the moved clients' point read
+p99 was 1,139 against 528 ms. That is one run each, and less than the earlier figures of 1.3 to 8 s suggest, which came from other machines. A partition or pause still costs a saturated site 0.9 to 1.7 s.
+
+The return with disks had 5 errors instead of 3,519, and none was a 9001. That run had only 9,600 reads/s and no long doubt, so it does not confirm the fix to the freshness floors either.
+The 5 were writes that the restarted router shed: its first writes took 4 s, on cold code beside five starting nodes, and a batch passed the 0.5 s write budget.
+
+**A rolling restart on a saturated machine with 8% steal time refused 29 read-only transactions, and this is not fixed.** The scenario drains a shard's interim primary as soon as the preferred one has restarted, so
+the role went to a process a few seconds old, in a site whose reads already queued for 2 s. Its writes took 3 s, transactions stayed in doubt for 2.6 s, and the site cut was 3.1 s old. A transaction that
+starts on such a cut and lasts for seconds passes the staleness bound. This is inferred from the timeline. Two remedies are untried: a drain could prefer a successor that has been caught up for the failback delay, and
+PREPARE and RESOLVE could pass the primary's queue.
+
 ## What is left
 
-With two cores per site, the second of the loss still has a p99 of 50 to 100 ms. The independent connection's slowest read in that second took 11 to 30 ms, so more than half is the load
-generator, whose two cores run about 500 logins at once. The rest is the router's own login burst and about 0.5 s of compiling per site.
+With two cores per site, the second of the loss still has a p99 of 60 to 290 ms. In three runs where it was 48 to 60 ms, the independent connection's slowest read took 16 to 30 ms. So about half is
+the load generator, whose two cores run 300 or more logins at once. The rest is the router's own login burst and about 0.5 s of compiling per site.
 
 Above about 3,000 commands per second and thread, [pacing](loop-pacing.md) takes a six-statement transaction's median from 1.3 to 6 ms. That, not the CPU, sets the capacity at a p99 of 10 ms.
 
