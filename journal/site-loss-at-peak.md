@@ -114,7 +114,7 @@ PREPARE and RESOLVE could pass the primary's queue.
 With two cores per site, the second of the loss still has a p99 of 60 to 290 ms. In three runs where it was 48 to 60 ms, the independent connection's slowest read took 16 to 30 ms. So about half is
 the load generator, whose two cores run 300 or more logins at once. The rest is the router's own login burst and about 0.5 s of compiling per site.
 
-Above about 3,000 commands per second and thread, [pacing](loop-pacing.md) takes a six-statement transaction's median from 1.3 to 6 ms. That, not the CPU, sets the capacity at a p99 of 10 ms.
+Above about 3,000 commands per second and thread, [pacing](loop-pacing.md) takes a six-statement transaction's median from 1.3 to 6 ms. The p99 is then 8 to 9 ms without any fault, so a little steal time takes a second above 10 ms.
 
 A follower has never run the write path, so a new primary interprets it. With two cores per site that costs about 0.15 s in its loop and 0.4 s in its compilers.
 Followers could execute sample writes and discard them, or replay a training run's profiles. We built neither: every one of 1,280 processes would pay at each start, and a
