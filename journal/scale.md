@@ -3,7 +3,7 @@
 ## Problem
 
 Nothing above 8 shards had run as real processes. The target is 1,280 nodes at 400,000 reads/s and 25,000 writes/s. Machine time
-allowed one run of each, on virtual machines whose speed differs by a factor of 2 or more. docs/scale.md has the second attempt.
+allowed one run of each attempt, on virtual machines whose speed differs by a factor of 2 or more. docs/scale.md has the third.
 
 The first, at commit `f296ced` with changes 1 to 4 below, had 600 cores and TLS. It answered 377,632 reads/s on 182 server cores,
 and 5.6% of reads timed out. A site loss refused no read at 200,000 reads/s, and 823,532 at 400,000.
@@ -142,7 +142,7 @@ hoped. It timed out at once. Flattening the rates during the run was a late repa
 behind. The routers' hosts needed more of the cores, and the clients hosts of their own.
 
 An idle router takes 0.38 cores at 256 shards, tracker or not. I found that only afterwards and have no profile; it ranks 1,280 copies
-50 times a second, which is the first suspect.
+50 times a second, which was my suspect; change 7 has the cause.
 
 The remaining cost of nodes is per process: 77 cores in about 2.4 million context switches a second on their hosts. One process per host for many
 copies would share compiled code, caches, packets and fsyncs. It was not built, because each copy is to be its own process.
@@ -189,3 +189,47 @@ handshakes: `--connection-factor 3` also tripled the connections of writes and t
 
 The tunnel process is one thread. At about 78,000 packets/s sent, a bare TCP echo's p99 went from 8 ms to over 500 ms. That is 35,000 reads/s
 for a router whose clients are on other hosts, and it explains the first attempt's failures with separate client hosts.
+
+### 11. A decider that could never recover
+
+The full-size load started 27 loaders with 12 connections each, 10 s after the last node. Every batch is a transaction over all 256 shards. Shard 1, one
+of their two deciders, lost its primary in the first seconds, and four minutes later it was in term 120 with 1,675 transactions in doubt. Each new primary
+asked 1,275 copies about each of them in one pass: 2.1 million requests, on new TLS connections. It stalled for seconds and was deposed before it read an
+answer. **Stopping the load did not help.** Change 2 had bounded the cost of one transaction, and I had not thought of their number. Neither rehearsal
+could show it, with a quarter of the shards and 6 loaders.
+
+Now a decider first asks only the other decider, which usually knows. Per maintenance run it sends at most 1,000 requests and opens at most 100
+connections for wide transactions. Restarted with that change, on the same data, shard 1 had nothing in doubt 14 s later, and the load
+finished, in two halves of the loaders. I did not measure the parts of the change separately. The simulator charges no time for sending, so its
+test bounds the burst instead: 4,230 requests before, at most 1,000 after. A transaction over three or more shards whose router dies now takes one more retry interval to recover.
+What deposed the first primaries was not isolated; the JVMs were cold and the hosts busy.
+
+### The run
+
+| | Second attempt | Third |
+|---|---|---|
+| Cores of all hosts; routers | 292; 12 | 542; 28 |
+| TLS | No | Yes |
+| Reads/s answered of 400,000 | 397,167 | 397,463 |
+| Server cores | 107 | 142 |
+| Staleness p99 | 506 ms | 222 ms |
+| Idle cores per router | 0.38 | 0.13 |
+| Site loss at full load: reads refused by the survivors, reads timed out | 141, over 823,000 | 0, 0 |
+
+The site loss passed mostly because of the hardware. Staleness had both change 7 and emptier hosts, and I did not separate them. The cores rose with TLS and with
+more routers: each has fewer cache hits, and its own connection to every node, so fewer requests share a packet. Headroom for a site loss and the goal of 100 cores
+pull in opposite directions here, and I found no cheap saving in the flat profile.
+
+The p99 is mostly the network's. At full load, a one-hop client's point read p99 ranged from half to 1.7 times that of a TCP echo from the same
+host. One gap is unexplained: at 40,000 reads/s most clients of `sa` had 18 to 31 ms against an echo of 5 to 11, while the quiet ones of `sb` had 6 against 5. The echo
+covered only 4 of 13 node hosts, and `sa` had the lagging replica.
+ZGC on one site's routers gave 14 and 19 ms against the default collector's 14 and 18, so the full-size run
+used the default. In the first rehearsal, on quieter hosts, ZGC was about 1 ms nearer to the echo.
+
+My mistakes:
+
+- I gave the lost site's routers 4 cores, since they need no headroom for the loss. Its two trackers also take about 6,000 reports a second each, and saturated at once. A third
+  host lost a third of its time to the hypervisor. Each client had one router, so nothing absorbed that, and these are all of the timeouts at 400,000 reads/s.
+- `bench` prints no progress until the last seconds of the warmup, so I saw the trackers only after it.
+- The moved clients' connections covered 30 ms per point read, and that is about what they got. Their backlog of 4 to 8 s drained slowly or not at all,
+  and came within a second of the timeout.
