@@ -64,6 +64,33 @@ backlog or a cold cache carries over from the previous option, so the latencies 
 Lowering the nodes' priority, so that the router gets more of the shared core, changed little: the nodes took 39% by default, 37% at nice 5 and 35%
 with `SCHED_BATCH`, and the point read p99 was 117, 112 and 212 ms. We did not try to bound the requests in flight to nodes, since the queue was not there.
 
+### Both designs, alternately
+
+One virtual machine, commit `ff98984` with and without the patch below, 54,000 reads/s for 60 s. Its capacity was 27,000 with the second design. With the first it was
+26,000, apart from one passing step at 38,000. `docs/overload.md` has three more runs of the second design.
+
+| Design | Goodput, reads/s | Writes/s | Client timeouts | Refusals, and their p99 | Read p99, 2 s after the drop |
+|---|---|---|---|---|---|
+| Second | 32,944 | 702 | 0 | 1,153,423; 672 ms | 25 ms |
+| First | 41,551 | 3,381 | 532,254 | None | 7.9 s |
+| Second | 38,465 | 1,346 | 0 | 861,430; 700 ms | 23 ms |
+| First | 54,054 | 3,379 | 0 | None | 33 ms |
+| Second | 35,916 | 1,097 | 0 | 992,547; 303 ms | 59 ms |
+| First | 35,209 | 3,378 | 852,847 | None | 8.7 s |
+
+The fourth run passed every criterion without refusing anything: the machine was fast, and reads waited for 2 to 6 s. So this is a real trade-off. Long batches are so
+much cheaper that a saturated cluster serves 1.3 to 2 times its capacity, and shedding gives some of that up, writes above all. We chose bounded latency and a prompt
+error over a throughput that ends in timeouts two times in three.
+
+### What is left
+
+- **The first seconds.** The 0.5 s onset, the new connections' prepared statements and the compilation of the refusal path leave a backlog of 0.2 to 2 s, and the
+  router has only 10 to 20% to spare for draining it. In the three worst runs, routers also relaxed or left the limit while that backlog stood, and one run began to shed
+  only after more than a second. A router cannot see a backlog while its batches are short. We did not separate a slow client from a served rate that was learned too high.
+- **The cache decays** under the hardest shedding, from about 63% of point reads to 43%, since few misses refill it and its list of changes falls behind the cut.
+  Choosing the newest cut that the cache can answer might recover that. It was not tried.
+- **An overload soon after a start** is far above twice capacity: 44,000 reads/s on a cluster that was still compiling, and had no idle time at
+  11,000, gave 15,959 reads/s and a refusal p99 of 3.3 s.
 
 ## The first design
 
