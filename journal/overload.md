@@ -82,6 +82,10 @@ The fourth run passed every criterion without refusing anything: the machine was
 much cheaper that a saturated cluster serves 1.3 to 2 times its capacity, and shedding gives some of that up, writes above all. We chose bounded latency and a prompt
 error over a throughput that ends in timeouts two times in three.
 
+A load that rises in steps of 4,000 reads/s shows less of that cost. In one later run of each on the same machine, the first design had a point read p99 of 2.4 s at
+46,000 reads/s and 6.3 s at 50,000, and timeouts at 54,000. The second refused nothing up to 30,000, answered 43,900 of 46,000 and nearly all of 50,000, and kept the
+p99 of its answers at 24 to 119 ms. So the capacity that sets "twice" depends on the minute in which it is measured.
+
 ### What is left
 
 - **The first seconds.** The 0.5 s onset, the new connections' prepared statements and the compilation of the refusal path leave a backlog of 0.2 to 2 s, and the
