@@ -15,8 +15,6 @@ import java.util.List;
 
 /** One shard loses its quorum while cross-shard transactions are between PREPARE and RESOLVE. */
 record QuorumLossScenario(ScenarioContext context) implements FaultScenario {
-  private static final Duration RESOLVE_DELAY = Duration.ofSeconds(2);
-
   /** Below the time after which a participant asks the others for the outcome. */
   private static final Duration PREPARE_PERIOD = Duration.ofMillis(600);
 
@@ -29,10 +27,13 @@ record QuorumLossScenario(ScenarioContext context) implements FaultScenario {
   public void injectFault(RunControl control) throws InterruptedException {
     List<String> ids = context.config().getCopyIds(FAULTED_SHARD).subList(0, Placement.QUORUM_SIZE);
     context.health().setFaultedIds(context.config().getCopyIds(FAULTED_SHARD));
+    // A RESOLVE that arrived during the outage would end the doubt without the lost shard.
+    Duration resolveDelay =
+        Duration.ofSeconds(context.options().faultEndSecond() - FAULT_START_SECOND);
     context
         .config()
         .getRouters()
-        .forEach(router -> context.admin().setLag(router.id(), RESOLVE_DELAY));
+        .forEach(router -> context.admin().setLag(router.id(), resolveDelay));
     Thread.sleep(PREPARE_PERIOD);
     context.launcher().killProcesses(ids);
     control.recordEvent("killed " + String.join(", ", ids));
