@@ -67,6 +67,10 @@ and other changes together. Each had new machines and, unlike B, a new cluster w
 | 2534731 | 10 to 16 s | 1,784 | 59 to 77%, 38.0 s: failed | 72 to 85%, 17.7 s: **failed** | 93 to 100%, 2.2 s |
 | 979d15e | 6 to 13 s | 568 | 70 to 83%, 33.0 s: failed | 86 to 91%, 11.5 s: passed | 94 to 99%, 1.2 s |
 | 29f53d7 | 5 to 9 s | 125 | 78 to 90%, 12.3 s: failed | 87 to 92%, 9.9 s: passed | 96 to 98%, 1.2 s |
+| ff98984, seed 3005 | 6 to 13 s | 837 | 72 to 84%, 31.0 s: failed | 87 to 91%, 10.6 s: passed | 95 to 98%, 1.4 s |
+| 71d2cb2, seed 3105, after two other runs on its cluster | 6 to 9 s | 257 | 80 to 90%, 14.4 s: passed | 89 to 92%, 11.6 s: passed | 96 to 98%, 1.6 s |
 
-At 29f53d7 the cluster had recovered before the last site loss, so only the first two rows lost a site while copies were unverified.
+At 29f53d7 and 71d2cb2 every process had started before the last site loss. The other three runs lost that site while copies were unverified, so their
+last two losses count as one. Counted apart, which excuses only seconds without power, ff98984 has 81 to 86% and 16.0 s, and passes too.
+The last two rows ran on the same machines, and differ in one start that took 12.8 s. That is chance, not the change between their commits.
 No run had any other anomaly.

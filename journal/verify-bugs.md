@@ -129,3 +129,29 @@ engine rightly discarded the file and replayed the log, so there was no damage t
 **Independent judgement: as strict.** A model that had not written the change reran both with that delay: the old test failed, and the new one passed. The
 new one damages a file that the engine must read, and still requires one rebuild and only right answers. The old one could fail on correct behaviour, and
 could catch nothing more.
+
+## The check after the overload and failover changes
+
+A model that had written none of it read the changes to the node, router, replication, storage and transport from 2581bb7 to 71d2cb2, and found no way
+to a wrong answer or a lost write. **It missed the unbounded inquiries of wide transactions**, which a run at 256 shards then exposed ([scale.md](scale.md)). In that fix,
+the oldest transactions get the budget first. By calculation, over about 1,000 that wait for a shard with no quorum can delay the recovery of younger ones; this was not run.
+
+Reads moved to each site's last replica, so one scenario no longer paused the copy that served its reads. It now pauses either.
+
+From a fresh clone, the demo, the quick start, the deployment steps, the runbook and the SQL pages' statements and error codes behaved as documented. The advice
+after error 9004 was unsafe ([promises.md](promises.md)).
+
+These are all of its runs. None that finished had a wrong answer or a lost write. [verify.md](../docs/verify.md#results) has the figures of those at 71d2cb2.
+
+| Commit | Run, seed | Result |
+|---|---|---|
+| 307e69a | Full and damaged disks, 3001 | Passed |
+| 307e69a | 70 s with one power loss on all machines, which restarted with clocks an hour off; 3002 | `LOW_AVAILABILITY`: 77% of long snapshots, since the 11 s outage was not excused |
+| db99046 | Random faults, 12 min, 40 ms; 3003 | Passed |
+| ff98984 | Random faults, 30 min, 40 ms; 3040 | Passed: 943,991 operations, 117 faults, outage 3.1 s |
+| ff98984 | Random faults, 80 ms; 3080 | Stopped unchecked after 18 min, when 71d2cb2 replaced the commit |
+| ff98984 | Power loss, 3005 | Failed with nothing excused, and passed with the time without power excused: [power-loss.md](power-loss.md) |
+| ff98984 | Partitions and clocks, 3006; full and damaged disks, 3007; slow disks, 3008 | Passed, with outages of 1.1, 9.8 and 3.3 s |
+| 71d2cb2 | Power loss, 3105; partitions and clocks, 3106; full and damaged disks, 3107; slow disks, 3108 | Passed |
+| 71d2cb2 | Random faults, 30 min, 40 ms; 3140 | Passed |
+| ff98984, 71d2cb2 | `bin/plant-faults` | 28 of 28 caught on both. The machine of one more attempt was lost |
