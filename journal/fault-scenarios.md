@@ -74,6 +74,8 @@ every 200 ms. A read that a copy holds now backs off to one check a second.
 delayed each RESOLVE by 2 s, and then sent it. By our reading, only a transaction whose PREPARE is in flight at the kill stays in doubt, which is a matter of chance. The
 scenario reports this as a miss. The routers now delay those RESOLVEs for the whole outage, with every limit unchanged. Four runs then had transactions in doubt for 60 to 62 s,
 which confirms that reading, and no read of another shard was refused.
+A model that had not written the change judged it as strict: the verdicts are the same, and more transactions stay in doubt. A run in which none prepares
+in the 600 ms before the kill still reports a miss.
 
 **`token-wait` misses 10 ms partly because of the router's collector.** In one run that router had three young collections of 41 to 51 ms in 20 s, and the other routers
 had 5 to 9 ms. Each waiting read lives for 4 s, so the likely cause is copying 10,000 of them. The other sites share the rest: in another run, the median per-second p99 of point reads
