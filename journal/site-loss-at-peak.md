@@ -106,8 +106,21 @@ The 5 were writes that the restarted router shed: its first writes took 4 s, on 
 
 **A rolling restart on a saturated machine with 8% steal time refused 29 read-only transactions, and this is not fixed.** The scenario drains a shard's interim primary as soon as the preferred one has restarted, so
 the role went to a process a few seconds old, in a site whose reads already queued for 2 s. Its writes took 3 s, transactions stayed in doubt for 2.6 s, and the site cut was 3.1 s old. A transaction that
-starts on such a cut and lasts for seconds passes the staleness bound. This is inferred from the timeline. Two remedies are untried: a drain could prefer a successor that has been caught up for the failback delay, and
-PREPARE and RESOLVE could pass the primary's queue.
+starts on such a cut and lasts for seconds passes the staleness bound. This is inferred from the timeline. One remedy is untried: PREPARE and RESOLVE could pass the primary's queue.
+
+The other was built: a drain prefers the followers that have been caught up longest ([patch](alternatives/drain-avoids-restarted-copy.patch)). Two clusters of each design ran side by
+side on one 32-core machine, with one core per site, an 80 s warmup, a restart every 10 s and 0.3% steal time. That machine's capacity was not measured.
+
+| Reads/s | Design | Reads refused or timed out | Writes failed | Point read p99 of the run |
+|---|---|---|---|---|
+| 11,000 | Present | 0, 0 | 0, 0 | 2.7 s, 1.0 s |
+| 11,000 | Patch | 0, 0 | 0, 0 | 2.6 s, 5.3 s |
+| 16,000 | Present | 32,207, 30,554 | 969, 0 | Timeouts |
+| 16,000 | Patch | 48,967, 55,396 | 0, 1,336 | Timeouts |
+
+**The patch is no better, so it is not in the product.** Every follower's write path is cold, whatever its age. At 16,000 reads/s the per-second p99 was 80 to 110 ms before the first restart, and
+the backlog then grew over several restarts: each new JVM compiles for longer than the 10 s until the next one starts, on a core with no idle time. The refusals that we looked at were 9002
+from a router. No run had a wrong answer.
 
 ## What is left
 
