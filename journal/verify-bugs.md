@@ -153,5 +153,5 @@ These are all of its runs. None that finished had a wrong answer or a lost write
 | ff98984 | Power loss, 3005 | Failed with nothing excused, and passed with the time without power excused: [power-loss.md](power-loss.md) |
 | ff98984 | Partitions and clocks, 3006; full and damaged disks, 3007; slow disks, 3008 | Passed, with outages of 1.1, 9.8 and 3.3 s |
 | 71d2cb2 | Power loss, 3105; partitions and clocks, 3106; full and damaged disks, 3107; slow disks, 3108 | Passed |
-| 71d2cb2 | Random faults, 30 min, 40 ms; 3140 | Passed |
+| 71d2cb2 | Random faults, 30 min each: 40 ms, 3140; 80 ms, 3080 | Passed |
 | ff98984, 71d2cb2 | `bin/plant-faults` | 28 of 28 caught on both. The machine of one more attempt was lost |
