@@ -5,11 +5,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.position.PositionToken;
 import io.cellgate.core.topology.Topology;
-import io.cellgate.export.cut.CutFreezer;
 import io.cellgate.export.cut.CutLostException;
 import io.cellgate.export.cut.DurableCut;
 import io.cellgate.export.cut.NodeClient;
 import io.cellgate.export.cut.ShardReader;
+import io.cellgate.export.cut.SnapshotRetainer;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -30,7 +30,7 @@ import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One worker's part in an export. Worker 0 freezes the cut, each worker copies its shards, and the
+ * One worker's part in an export. Worker 0 retains the cut, each worker copies its shards, and the
  * one that finds all shards complete writes the manifest. See docs/export.md.
  */
 public final class Export {
@@ -93,7 +93,7 @@ public final class Export {
       manifest = exportUnderLease(job);
     }
     if (manifest != null) {
-      client.releaseCut(cut.frozenId());
+      client.releaseCut(cut.snapshotId());
     }
     return Optional.ofNullable(manifest);
   }
@@ -127,12 +127,12 @@ public final class Export {
     long minPosition = token == null ? 0 : PositionToken.decode(topology.getClusterId(), token);
     directory.claimForNewExport();
     DurableCut cut =
-        new CutFreezer(
+        new SnapshotRetainer(
                 client,
                 "export to " + directory.getRoot(),
                 options.lease(),
                 options.diskBudgetBytes())
-            .freezeCut(minPosition, options.timeout());
+            .retainSnapshot(minPosition, options.timeout());
     try {
       ExportJob job =
           new ExportJob(
@@ -146,7 +146,7 @@ public final class Export {
       directory.writeJob(job);
       return job;
     } catch (IOException | RuntimeException e) {
-      client.releaseCut(cut.frozenId());
+      client.releaseCut(cut.snapshotId());
       throw e;
     }
   }
@@ -175,18 +175,18 @@ public final class Export {
 
   private @Nullable Manifest exportUnderLease(ExportJob job)
       throws IOException, InterruptedException {
-    long frozenId = job.cut().frozenId();
+    long snapshotId = job.cut().snapshotId();
     progress.printf(
-        "Exporting at %s, frozen on %s copies as cut %s.%n",
+        "Exporting at %s, retained on %s replicas as cut %s.%n",
         PositionToken.encode(job.clusterId(), job.cut().position()),
         job.cut().countOriginalHolders(),
-        HexFormat.of().toHexDigits(frozenId));
+        HexFormat.of().toHexDigits(snapshotId));
     progress.flush();
     // Two threads, so that a slow progress report cannot delay a renewal.
     try (ScheduledExecutorService timer = Executors.newScheduledThreadPool(2)) {
       var _ =
           timer.scheduleWithFixedDelay(
-              () -> client.renewLease(frozenId, options.lease()),
+              () -> client.renewLease(snapshotId, options.lease()),
               0,
               Math.min(options.lease().toMillis() / 4, MAX_RENEWAL_INTERVAL.toMillis()),
               MILLISECONDS);
@@ -194,7 +194,7 @@ public final class Export {
       exportShards(job, plans, timer);
       return writeManifestIfComplete(job, plans);
     } catch (CutLostException e) {
-      client.releaseCut(frozenId);
+      client.releaseCut(snapshotId);
       Manifest manifest = directory.findManifest();
       if (manifest != null) {
         // Another worker completed the export, and released the cut.

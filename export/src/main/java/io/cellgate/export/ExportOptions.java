@@ -1,7 +1,7 @@
 package io.cellgate.export;
 
 import io.cellgate.export.cut.ShardReader;
-import io.cellgate.transport.protocol.FreezeTerms;
+import io.cellgate.transport.protocol.RetentionOptions;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +37,7 @@ public record ExportOptions(
         1,
         256_000_000,
         lease,
-        FreezeTerms.DEFAULT_DISK_BUDGET_BYTES,
+        RetentionOptions.DEFAULT_DISK_BUDGET_BYTES,
         Duration.ofMinutes(2));
   }
 

@@ -6,7 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 /**
  * The memory and time bounds of a node.
  *
- * @param historyNanos how far below its closed position a copy can read
+ * @param historyNanos how far below its closed position a replica can read
  * @param maxPinnedHistoryNanos how far open read-write transactions can extend that on a primary
  * @param historyBytes recent versions in memory; above it bulk writes wait, above twice it all do.
  *     The row cache and the unanswered requests may each use as much again
@@ -15,8 +15,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * @param outcomeRetentionNanos the least time for which a commit's outcome can be asked for
  * @param inDoubtTimeoutNanos how long a participant waits for RESOLVE before it asks the others
  * @param flushIntervalNanos how often the engine is flushed, which lets the log be truncated
- * @param cutChunkBytes the unit in which a frozen cut is copied. One is in flight, so 1 MiB allows
- *     13 MB/s across an 80 ms round trip
+ * @param cutChunkBytes the unit in which a retained snapshot is copied. One is in flight, so 1 MiB
+ *     allows 13 MB/s across an 80 ms round trip
  */
 public record NodeLimits(
     long historyNanos,
@@ -25,7 +25,7 @@ public record NodeLimits(
     long maxTransactionBytes,
     int maxEntryBytes,
     int maxWaitingReads,
-    int maxFrozenCuts,
+    int maxRetainedSnapshots,
     long outcomeRetentionNanos,
     long inDoubtTimeoutNanos,
     long flushIntervalNanos,

@@ -1,7 +1,7 @@
 package io.cellgate.node;
 
 import io.cellgate.replication.ReplicationStatus;
-import io.cellgate.transport.protocol.FrozenCutStatus;
+import io.cellgate.transport.protocol.RetainedSnapshotStatus;
 import java.util.List;
 
 /**
@@ -21,17 +21,17 @@ public record NodeStatus(
     int waitingReadCount,
     int openTransactionCount,
     int lockCount,
-    List<FrozenCutStatus> frozenCuts,
+    List<RetainedSnapshotStatus> retainedSnapshots,
     List<InDoubt> inDoubt,
     ReplicationStatus replication) {
 
-  /** A copy is recovering until it is verified. */
+  /** A replica is recovering until it is verified. */
   public enum Role {
     PRIMARY,
     REPLICA,
     RECOVERING
   }
 
-  /** A PREPARE whose RESOLVE this copy has not applied. */
+  /** A PREPARE whose RESOLVE this replica has not applied. */
   public record InDoubt(String transactionId, List<Integer> participants, long ageNanos) {}
 }

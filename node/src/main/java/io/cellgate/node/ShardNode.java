@@ -13,9 +13,9 @@ import io.cellgate.core.topology.NodeSpec;
 import io.cellgate.core.topology.Topology;
 import io.cellgate.node.primary.PrimaryQueue;
 import io.cellgate.node.primary.PrimaryTerm;
-import io.cellgate.node.read.FrozenCuts;
-import io.cellgate.node.read.FrozenReads;
 import io.cellgate.node.read.ReadService;
+import io.cellgate.node.read.RetainedSnapshots;
+import io.cellgate.node.read.SnapshotReads;
 import io.cellgate.node.service.Call;
 import io.cellgate.node.service.NodeContext;
 import io.cellgate.node.service.ProgramRunner;
@@ -34,7 +34,9 @@ import io.cellgate.transport.protocol.Request;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One copy of one shard: applies the log, and serves reads and transactions, on one event loop. */
+/**
+ * One replica of one shard: applies the log, and serves reads and transactions, on one event loop.
+ */
 public final class ShardNode {
   private static final long MIN_MAINTENANCE_INTERVAL_NANOS = MILLISECONDS.toNanos(80);
   private static final long MAX_MAINTENANCE_INTERVAL_NANOS = MILLISECONDS.toNanos(150);
@@ -42,8 +44,8 @@ public final class ShardNode {
   private static final int MAX_ENTRIES_PER_SLICE = 1024;
 
   /**
-   * Maintenance runs in a row that must find the apply behind. A large transaction puts every copy
-   * behind for a moment, and a transfer would only roll back the open transactions.
+   * Maintenance runs in a row that must find the apply behind. A large transaction puts every
+   * replica behind for a moment, and a transfer would only roll back the open transactions.
    */
   private static final int MAX_LAGGING_RUNS = 10;
 
@@ -57,15 +59,15 @@ public final class ShardNode {
   private final ReplicatedLog log;
   private final NodeContext context;
   private final ReadService reads;
-  private final FrozenReads frozenReads;
+  private final SnapshotReads snapshotReads;
   private final EngineWriter engineWriter;
-  private final CopyReporter reporter;
+  private final ReplicaReporter reporter;
   private final RequestMemory requestMemory;
   private final PrimaryQueue primaryQueue;
   private final CoalescedTimer maintenanceTimer;
   private @Nullable PrimaryTerm primary;
 
-  /** The first entry of the term that this copy was elected for and has not started serving. */
+  /** The first entry of the term that this replica was elected for and has not started serving. */
   private long firstIndexOfTerm = NOT_ELECTED;
 
   private boolean applyScheduled;
@@ -94,13 +96,14 @@ public final class ShardNode {
     this.context =
         new NodeContext(
             spec, loop, clock, log, state, new ProgramRunner(decoder), limits, counters);
-    FrozenCuts frozenCuts = new FrozenCuts(context, engine);
-    this.reads = new ReadService(context, frozenCuts);
-    this.frozenReads =
-        new FrozenReads(
-            context, frozenCuts, reads, engine, topology.getCopies(spec.shard()), network);
-    this.engineWriter = new EngineWriter(context, engine, transfer, frozenCuts::getEvictionLimit);
-    this.reporter = new CopyReporter(context, () -> !draining && reads.isReadable());
+    RetainedSnapshots retainedSnapshots = new RetainedSnapshots(context, engine);
+    this.reads = new ReadService(context, retainedSnapshots);
+    this.snapshotReads =
+        new SnapshotReads(
+            context, retainedSnapshots, reads, engine, topology.getReplicas(spec.shard()), network);
+    this.engineWriter =
+        new EngineWriter(context, engine, transfer, retainedSnapshots::getEvictionLimit);
+    this.reporter = new ReplicaReporter(context, () -> !draining && reads.isReadable());
     this.primaryQueue = new PrimaryQueue(loop);
     this.requestMemory = new RequestMemory(limits.historyBytes());
     network.listen(Service.SHARD, RequestHandler::new);
@@ -138,7 +141,7 @@ public final class ShardNode {
         reads.getWaitingCount(),
         primary == null ? 0 : primary.getOpenTransactionCount(),
         primary == null ? 0 : primary.getLockCount(),
-        frozenReads.getStatuses(),
+        snapshotReads.getStatuses(),
         inDoubt,
         log.getStatus());
   }
@@ -149,13 +152,13 @@ public final class ShardNode {
     scheduleApply();
   }
 
-  /** While draining, this copy still replicates, but takes no reads and no primary role. */
+  /** While draining, this replica still replicates, but takes no reads and no primary role. */
   public void setDraining(boolean draining) {
     this.draining = draining;
   }
 
-  public void transferPrimary(int copyIndex) {
-    log.transferPrimary(copyIndex);
+  public void transferPrimary(int replicaIndex) {
+    log.transferPrimary(replicaIndex);
   }
 
   /** See {@link ReplicatedLog#acceptDataLoss}. */
@@ -191,7 +194,7 @@ public final class ShardNode {
     if (!transfer.isInstalling() && engineWriter.evictBacklog() && !applyScheduled) {
       continueApplyLater();
     }
-    if (state.applyClosure(log.getClosure()) || entryCount > 0) {
+    if (state.applyClosedPosition(log.getClosedPosition()) || entryCount > 0) {
       reads.onProgress();
       reporter.reportProgress();
     }
@@ -247,8 +250,8 @@ public final class ShardNode {
       primary.runMaintenance(reporter.getResolvedEverywhere());
     }
     reads.expire();
-    frozenReads.runMaintenance(primary != null);
-    reporter.reportIfSilent();
+    snapshotReads.runMaintenance(primary != null);
+    reporter.reportIfUnresponsive();
   }
 
   private boolean isApplyLagging() {
@@ -310,13 +313,14 @@ public final class ShardNode {
         new Call(connection, requestId, context.clock(), () -> {})
             .fail(
                 ClusterError.OVERLOADED,
-                "Refused: copy " + context.spec().id() + " holds too many large requests");
+                "Refused: replica " + context.spec().id() + " holds too many large requests");
         return;
       }
       Call call = new Call(connection, requestId, context.clock(), releaseMemory);
       switch (Request.readFrom(message)) {
-        case Request.Pinned request -> reads.submit(call, request);
-        case Request.ForFrozenCut request -> frozenReads.handle(call, request, primary != null);
+        case Request.AtCut request -> reads.submit(call, request);
+        case Request.ForRetainedSnapshot request ->
+            snapshotReads.handle(call, request, primary != null);
         case Request.Committed committed ->
             state.recordCommit(committed.commitId(), committed.commitPosition());
         case Request.InDoubt _ ->

@@ -6,12 +6,12 @@ import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.replication.consensus.Consensus;
 import io.cellgate.replication.consensus.ConsensusHost;
-import io.cellgate.replication.consensus.LocalCopy;
+import io.cellgate.replication.consensus.LocalReplica;
 import io.cellgate.replication.consensus.RaftMessage;
 import io.cellgate.replication.log.EntryLog;
 import io.cellgate.replication.log.LogIdentity;
 import io.cellgate.replication.log.LogWriter;
-import io.cellgate.replication.log.Mirror;
+import io.cellgate.replication.log.RollbackRecord;
 import io.cellgate.replication.log.SegmentedLog;
 import io.cellgate.replication.peer.PeerLinks;
 import io.cellgate.replication.peer.SnapshotReceiver;
@@ -22,7 +22,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.random.RandomGenerator;
 
-/** Runs {@link Consensus} on an event loop, and connects it to the disk and the other copies. */
+/** Runs {@link Consensus} on an event loop, and connects it to the disk and the other replicas. */
 public final class RaftLog implements ReplicatedLog {
   /** Leaves room in a message for the smaller entries that share it. */
   public static final int MAX_PAYLOAD_BYTES = Connection.MAX_MESSAGE_BYTES - (2 << 20);
@@ -39,9 +39,9 @@ public final class RaftLog implements ReplicatedLog {
   private final SnapshotStore snapshots;
   private final EntryLog log;
   private final LogWriter writer;
-  private final Mirror mirror;
+  private final RollbackRecord rollbackRecord;
   private final PeerLinks links;
-  private final LocalCopy copy;
+  private final LocalReplica replica;
   private final Consensus consensus;
   private boolean pollRequested;
   private long latestPollTime = Long.MAX_VALUE;
@@ -50,7 +50,7 @@ public final class RaftLog implements ReplicatedLog {
 
   /**
    * Returns a factory whose {@code start} reads the disk, and throws {@link LogCorruptedException}
-   * if the log is damaged.
+   * if the log is corrupted.
    *
    * @param createCluster whether an empty disk is that of a new cluster, rather than a lost one; it
    *     must be true only at a node's very first start
@@ -87,27 +87,27 @@ public final class RaftLog implements ReplicatedLog {
             environment.disk(), identity, options.segmentBytes(), loop.getRandom().nextLong());
     log = new EntryLog(segments, options, stored, createCluster);
     writer = new LogWriter(loop, log, segments, environment.counters(), this::pollConsensus);
-    mirror = new Mirror(environment.mirror(), identity, log);
+    rollbackRecord = new RollbackRecord(environment.rollbackRecord(), identity, log);
     links = new PeerLinks(environment, this::onMessage);
-    copy =
-        new LocalCopy(
-            environment.getCopyIds(),
-            environment.getCopyIndex(),
+    replica =
+        new LocalReplica(
+            environment.getReplicaIds(),
+            environment.getReplicaIndex(),
             log,
             environment.clock(),
             new Host(),
             listener);
-    copy.resumeAfter(stored);
-    if (mirror.verifyLog(loop.nanoTime())) {
-      copy.markVerified();
+    replica.resumeAfter(stored);
+    if (rollbackRecord.verifyLog(loop.nanoTime())) {
+      replica.markVerified();
     }
-    consensus = new Consensus(copy, options, environment.counters());
+    consensus = new Consensus(replica, options, environment.counters());
   }
 
   private void start() {
     SnapshotReceiver receiver =
         new SnapshotReceiver(
-            environment.getCopyIds(), snapshots, consensus::acceptsSnapshot, this::onInstalled);
+            environment.getReplicaIds(), snapshots, consensus::acceptsSnapshot, this::onInstalled);
     environment.network().listen(Service.SNAPSHOT, receiver::accept);
     links.start();
     requestPoll();
@@ -120,7 +120,7 @@ public final class RaftLog implements ReplicatedLog {
 
   private void onInstalled(EntryId last) {
     environment.counters().getCounter("replication_snapshots_installed_total").increment();
-    copy.resumeAfter(last);
+    replica.resumeAfter(last);
     requestPoll();
   }
 
@@ -136,15 +136,16 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   private void pollConsensus() {
-    // Votes, acknowledgements and commits happen only within a poll, so the mirror precedes them.
-    updateMirror();
+    // Votes, acknowledgements and commits happen only within a poll, so the rollback-detection
+    // record precedes them.
+    updateRollbackRecord();
     long now = loop.nanoTime();
     if (now > latestPollTime) {
       consensus.onStall(now - latestPollTime);
     }
     latestPollTime = now + MAX_POLL_INTERVAL_NANOS;
     long deadline = Math.min(consensus.poll(), latestPollTime);
-    updateMirror();
+    updateRollbackRecord();
     if (!consensus.isHoldingBatch()) {
       writer.flush();
     }
@@ -161,9 +162,9 @@ public final class RaftLog implements ReplicatedLog {
     requestPoll();
   }
 
-  private void updateMirror() {
-    if (copy.isVerified()) {
-      mirror.update(loop.nanoTime());
+  private void updateRollbackRecord() {
+    if (replica.isVerified()) {
+      rollbackRecord.update(loop.nanoTime());
     }
   }
 
@@ -178,7 +179,7 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
-  public void requestClosure(long position) {
+  public void requestClosedPosition(long position) {
     if (position > log.getLast().position()) {
       consensus.requestProgress(position, false);
       requestPoll();
@@ -192,8 +193,8 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
-  public Closure getClosure() {
-    return copy.getClosure();
+  public ClosedPosition getClosedPosition() {
+    return replica.getClosedPosition();
   }
 
   @Override
@@ -203,7 +204,7 @@ public final class RaftLog implements ReplicatedLog {
 
   @Override
   public boolean isVerified() {
-    return copy.isVerified();
+    return replica.isVerified();
   }
 
   @Override
@@ -218,12 +219,12 @@ public final class RaftLog implements ReplicatedLog {
 
   @Override
   public EntryId getCommitted() {
-    return copy.getCommitted();
+    return replica.getCommitted();
   }
 
   @Override
   public LogEntry getCommittedEntry(long index) {
-    return copy.pullEntry(index);
+    return replica.pullEntry(index);
   }
 
   @Override
@@ -232,20 +233,20 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
-  public void transferPrimary(int copyIndex) {
-    consensus.transferPrimary(copyIndex);
+  public void transferPrimary(int replicaIndex) {
+    consensus.transferPrimary(replicaIndex);
     requestPoll();
   }
 
   @Override
   public void setDraining(boolean draining) {
-    copy.setDraining(draining);
+    replica.setDraining(draining);
     requestPoll();
   }
 
   @Override
   public void acceptDataLoss() {
-    copy.acceptDataLoss();
+    replica.acceptDataLoss();
   }
 
   @Override
@@ -255,7 +256,7 @@ public final class RaftLog implements ReplicatedLog {
         getTerm(),
         getPrimaryIndex(),
         isVerified(),
-        copy.isDraining(),
+        replica.isDraining(),
         getCommitted().index(),
         log.getLast().index(),
         diskProblem.isEmpty() ? consensus.describeProblem() : diskProblem);
@@ -292,14 +293,14 @@ public final class RaftLog implements ReplicatedLog {
       return new SnapshotSender(
           environment,
           snapshots.openSource(),
-          environment.getCopyIds().get(peer),
+          environment.getReplicaIds().get(peer),
           term,
           options.catchUpBytesPerSecond());
     }
 
     @Override
-    public boolean isOnlyCopyInSite() {
-      return environment.isOnlyCopyInSite();
+    public boolean isOnlyReplicaInSite() {
+      return environment.isOnlyReplicaInSite();
     }
 
     @Override

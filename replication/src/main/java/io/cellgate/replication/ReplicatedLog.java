@@ -1,6 +1,6 @@
 package io.cellgate.replication;
 
-/** One copy's handle on its shard's log. All calls are on the node's event loop. */
+/** One replica's handle on its shard's log. All calls are on the node's event loop. */
 public interface ReplicatedLog {
   /**
    * The lease length. A new primary's first position is this far above the last entry before it.
@@ -15,31 +15,32 @@ public interface ReplicatedLog {
   LogEntry append(byte[] payload);
 
   /**
-   * Asks the primary, this copy or another, to close {@code position} without waiting for its idle
-   * interval. It is a hint that never moves a clock; repeated calls are coalesced.
+   * Asks the primary, this replica or another, to close {@code position} without waiting for its
+   * idle interval. It is a hint that never moves a clock; repeated calls are coalesced.
    */
-  void requestClosure(long position);
+  void requestClosedPosition(long position);
 
   /** Asks the primary for a new entry soon, and so for a new freshness proof. Also a hint. */
   void requestEntry();
 
   /**
-   * Returns the newest closure whose entry is committed. {@link Listener#onCommit} announces it.
+   * Returns the newest closed position whose entry is committed. {@link Listener#onCommit}
+   * announces it.
    */
-  Closure getClosure();
+  ClosedPosition getClosedPosition();
 
-  /** Returns whether this copy is primary and no other copy can be elected yet. */
+  /** Returns whether this replica is primary and no other replica can be elected yet. */
   boolean hasLease();
 
-  /** Returns whether this copy counts toward quorums. An unverified copy answers no read. */
+  /** Returns whether this replica counts toward quorums. An unverified replica answers no read. */
   boolean isVerified();
 
   long getTerm();
 
-  /** Returns the primary of {@link #getTerm} as an index into the shard's copies, or -1. */
+  /** Returns the primary of {@link #getTerm} as an index into the shard's replicas, or -1. */
   int getPrimaryIndex();
 
-  /** Returns the last entry that is known to be committed and that this copy holds. */
+  /** Returns the last entry that is known to be committed and that this replica holds. */
   EntryId getCommitted();
 
   /** Returns the entry {@code index}, which is committed and above the compacted prefix. */
@@ -49,17 +50,18 @@ public interface ReplicatedLog {
   void compactThrough(EntryId entry);
 
   /**
-   * Starts handing the primary role to the copy {@code copyIndex}, if this copy is primary. Entries
-   * appended before {@link Listener#onDeposed} are not lost by the transfer.
+   * Starts handing the primary role to the replica {@code replicaIndex}, if this replica is
+   * primary. Entries appended before {@link Listener#onDeposed} are not lost by the transfer.
    */
-  void transferPrimary(int copyIndex);
+  void transferPrimary(int replicaIndex);
 
-  /** While {@code draining}, this copy hands the primary role away and is not handed it back. */
+  /** While {@code draining}, this replica hands the primary role away and is not handed it back. */
   void setDraining(boolean draining);
 
   /**
-   * Counts this copy toward quorums although its disk may be old or empty. Acknowledged writes can
-   * be lost, so only an explicit operator command calls it, on every reachable copy of the shard.
+   * Counts this replica toward quorums although its disk may be old or empty. Acknowledged writes
+   * can be lost, so only an explicit operator command calls it, on every reachable replica of the
+   * shard.
    */
   void acceptDataLoss();
 
@@ -68,24 +70,25 @@ public interface ReplicatedLog {
   /** Starts a log. No listener method runs before {@link #start} returns. */
   @FunctionalInterface
   interface Factory {
-    /** Starts the copy, whose state machine durably holds everything through {@code stored}. */
+    /** Starts the replica, whose state machine durably holds everything through {@code stored}. */
     ReplicatedLog start(Listener listener, SnapshotStore snapshots, EntryId stored);
   }
 
   /** Receives the log's events on the event loop. */
   interface Listener {
     /**
-     * {@link #getCommitted} or {@link #getClosure} advanced. The state machine pulls entries at its
-     * own pace.
+     * {@link #getCommitted} or {@link #getClosedPosition} advanced. The state machine pulls entries
+     * at its own pace.
      */
     void onCommit();
 
     /**
-     * This copy is primary of {@code term}, whose first entry, an empty one, is {@code firstIndex}.
+     * This replica is primary of {@code term}, whose first entry, an empty one, is {@code
+     * firstIndex}.
      */
     void onElected(long term, long firstIndex);
 
-    /** This copy can no longer append. Its uncommitted entries may or may not commit. */
+    /** This replica can no longer append. Its uncommitted entries may or may not commit. */
     void onDeposed();
 
     /**

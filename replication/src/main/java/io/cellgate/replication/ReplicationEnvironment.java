@@ -10,11 +10,11 @@ import io.cellgate.transport.Network;
 import java.util.List;
 
 /**
- * What one copy's log needs from its process.
+ * What one replica's log needs from its process.
  *
  * @param disk a directory that only this log uses
- * @param mirror a directory that only this log uses, that outlives the process but not the boot
- *     (tmpfs), and that is never backed up or restored; its age is measured on {@code loop}'s
+ * @param rollbackRecord a directory that only this log uses, that outlives the process but not the
+ *     boot (tmpfs), and that is never backed up or restored; its age is measured on {@code loop}'s
  *     clock, which on Linux is the same for all processes of a boot
  */
 public record ReplicationEnvironment(
@@ -24,21 +24,21 @@ public record ReplicationEnvironment(
     Network network,
     PositionClock clock,
     Disk disk,
-    Disk mirror,
+    Disk rollbackRecord,
     Counters counters) {
-  boolean isOnlyCopyInSite() {
-    return topology.getCopies(node.shard()).stream()
-            .filter(copy -> copy.site().equals(node.site()))
+  boolean isOnlyReplicaInSite() {
+    return topology.getReplicas(node.shard()).stream()
+            .filter(replica -> replica.site().equals(node.site()))
             .count()
         == 1;
   }
 
-  /** Returns the ids of the shard's copies, in order of preference as its primary. */
-  public List<String> getCopyIds() {
-    return topology.getCopies(node.shard()).stream().map(NodeSpec::id).toList();
+  /** Returns the ids of the shard's replicas, in order of preference as its primary. */
+  public List<String> getReplicaIds() {
+    return topology.getReplicas(node.shard()).stream().map(NodeSpec::id).toList();
   }
 
-  public int getCopyIndex() {
-    return topology.getCopies(node.shard()).indexOf(node);
+  public int getReplicaIndex() {
+    return topology.getReplicas(node.shard()).indexOf(node);
   }
 }

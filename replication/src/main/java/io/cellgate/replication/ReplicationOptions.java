@@ -4,7 +4,7 @@ package io.cellgate.replication;
  * The tunable timings and sizes of a log. None of them affects safety.
  *
  * @param idleIntervalNanos a primary closes its position after this long without an entry
- * @param failbackDelayNanos how long a more preferred copy stays caught up before it becomes
+ * @param failbackDelayNanos how long a more preferred replica stays caught up before it becomes
  *     primary again
  * @param segmentBytes the size at which a log segment ends
  * @param retainedBytes log kept below the compacted entry, so that a short outage needs no snapshot

@@ -1,10 +1,10 @@
 package io.cellgate.replication;
 
 /**
- * A copy's view of its shard, for operators.
+ * A replica's view of its shard, for operators.
  *
- * @param primaryIndex an index into the shard's copies, or -1
- * @param problem why this copy or its shard cannot make progress; empty if nothing is wrong
+ * @param primaryIndex an index into the shard's replicas, or -1
+ * @param problem why this replica or its shard cannot make progress; empty if nothing is wrong
  */
 public record ReplicationStatus(
     long term,

@@ -93,7 +93,7 @@ public final class SeedRun {
     FaultInjector faults = new FaultInjector(simulation.getCluster(), scheduler, random.split());
     faults.start();
     SimulatedExport export = startExport();
-    // A few runs outlast the lease of a frozen cut and the longest pinned history.
+    // A few runs outlast the lease of a retained snapshot and the longest pinned history.
     scheduler.runFor(SECONDS.toNanos(random.nextInt(100) == 0 ? 70 : random.nextLong(4, 18)));
     faults.stop();
     // Clients keep running through the start of the recovery.
@@ -103,12 +103,12 @@ public final class SeedRun {
     if (export != null) {
       simulation.waitUntilSolved(export::findMissingHolder);
       export.releaseCut();
-      simulation.waitUntilSolved(export::findRemainingCopy);
+      simulation.waitUntilSolved(export::findRemainingReplica);
       simulation.waitUntilIdle();
     }
   }
 
-  /** In a third of the runs, freezes a cut on too few copies while the faults go on. */
+  /** In a third of the runs, retains a cut on too few replicas while the faults go on. */
   private @Nullable SimulatedExport startExport() {
     if (exportRandom.nextInt(3) != 0) {
       return null;
@@ -116,10 +116,10 @@ public final class SeedRun {
     SimulatedCluster cluster = simulation.getCluster();
     int shard = exportRandom.nextInt(cluster.getConfig().shardCount());
     SimulatedExport export = new SimulatedExport(cluster, scheduler, exportRandom, shard);
-    List<SimulatedNode> copies = new ArrayList<>(cluster.getCopies(shard));
-    Collections.shuffle(copies, exportRandom);
+    List<SimulatedNode> replicas = new ArrayList<>(cluster.getReplicas(shard));
+    Collections.shuffle(replicas, exportRandom);
     scheduler.schedule(
-        exportRandom.nextLong(SECONDS.toNanos(4)), () -> export.start(copies.subList(0, 2)));
+        exportRandom.nextLong(SECONDS.toNanos(4)), () -> export.start(replicas.subList(0, 2)));
     return export;
   }
 
@@ -144,7 +144,7 @@ public final class SeedRun {
     scheduler.runFor(random.nextLong(SECONDS.toNanos(7)));
     workload.stop();
     simulation.waitForSessions();
-    simulation.waitUntilSolved(() -> Liveness.findInDoubtCopy(cluster, site));
+    simulation.waitUntilSolved(() -> Liveness.findInDoubtReplica(cluster, site));
     simulation.checkHistory(survivors);
   }
 

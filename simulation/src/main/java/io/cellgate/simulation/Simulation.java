@@ -52,7 +52,7 @@ public final class Simulation {
     return history;
   }
 
-  /** Creates the cluster and waits until every shard has a primary and five verified copies. */
+  /** Creates the cluster and waits until every shard has a primary and five verified replicas. */
   public void start() {
     cluster.getMembers().forEach(Member::start);
     waitUntilIdle();
@@ -78,10 +78,10 @@ public final class Simulation {
     }
   }
 
-  /** Waits until every session has its answer and every copy is healthy and holds nothing. */
+  /** Waits until every session has its answer and every replica is healthy and holds nothing. */
   public void waitUntilIdle() {
     waitForSessions();
-    waitUntilSolved(() -> Liveness.findBusyCopy(cluster));
+    waitUntilSolved(() -> Liveness.findBusyReplica(cluster));
   }
 
   /**

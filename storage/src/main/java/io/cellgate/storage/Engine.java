@@ -8,7 +8,7 @@ import java.util.List;
  * An ordered key-value store with one version of each key and no log of its own. After a crash it
  * holds some prefix of the batches written, at least those before the last completed {@link
  * #flush}. Unless a method says otherwise it runs on the event loop and does not wait for the disk
- * to sync. A read or write that finds damaged data throws {@link EngineCorruptedException}. On a
+ * to sync. A read or write that finds corrupted data throws {@link EngineCorruptedException}. On a
  * full disk, the blocking methods throw {@link java.io.UncheckedIOException}: each can be retried.
  */
 public interface Engine extends KeyValueReader, AutoCloseable {

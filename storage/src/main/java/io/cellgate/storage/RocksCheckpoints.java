@@ -94,7 +94,7 @@ final class RocksCheckpoints implements AutoCloseable {
     }
   }
 
-  /** Opens the complete checkpoints, and deletes those that are incomplete or damaged. */
+  /** Opens the complete checkpoints, and deletes those that are incomplete or corrupted. */
   void openStored() throws IOException {
     if (!Files.exists(root)) {
       return;
@@ -106,7 +106,7 @@ final class RocksCheckpoints implements AutoCloseable {
                 path, Files.readAllBytes(path.resolve(DESCRIPTION_FILE)), createOptions());
       } catch (IOException | UncheckedIOException | EngineCorruptedException e) {
         LOGGER.warn(
-            "Deleting the checkpoint {}, which is incomplete or damaged: {}", path, e.toString());
+            "Deleting the checkpoint {}, which is incomplete or corrupted: {}", path, e.toString());
         EngineDirectory.deleteTree(path);
       }
     }

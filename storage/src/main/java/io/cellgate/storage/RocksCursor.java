@@ -57,7 +57,7 @@ final class RocksCursor implements Cursor {
     }
     finished = true;
     try {
-      // A damaged block also ends the iteration, and only the status tells the two apart.
+      // A corrupted block also ends the iteration, and only the status tells the two apart.
       iterator.status();
     } catch (RocksDBException e) {
       throw database.translate(e);

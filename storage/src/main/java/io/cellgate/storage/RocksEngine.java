@@ -66,7 +66,7 @@ public final class RocksEngine implements Engine {
    * Opens the engine in {@code root}, or creates an empty one. It blocks.
    *
    * @param cacheBytes the block cache's size; write buffers use up to 75% of that in addition
-   * @throws EngineCorruptedException if files are damaged or missing; see {@link #destroy}
+   * @throws EngineCorruptedException if files are corrupted or missing; see {@link #destroy}
    */
   public static RocksEngine open(Path root, long cacheBytes) {
     if (cacheBytes <= 0) {

@@ -199,8 +199,8 @@ public final class VersionStore {
     return floorIndex;
   }
 
-  /** Freezes the cut {@code position}, at or below which no PREPARE may be in doubt. */
-  public FrozenView freeze(long position) {
+  /** Retains the cut {@code position}, at or below which no PREPARE may be in doubt. */
+  public SnapshotView retain(long position) {
     NavigableMap<byte[], Write> overlay = new TreeMap<>(KeyRange.KEY_ORDER);
     for (Iterator<VersionChain> remaining = chains.iterateAllChains(); remaining.hasNext(); ) {
       Version version = remaining.next().findAt(position);
@@ -208,7 +208,7 @@ public final class VersionStore {
         overlay.put(version.write().key(), version.write());
       }
     }
-    return new FrozenView(engine.createSnapshot(), overlay);
+    return new SnapshotView(engine.createSnapshot(), overlay);
   }
 
   /**

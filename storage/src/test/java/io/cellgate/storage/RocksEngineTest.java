@@ -130,7 +130,7 @@ final class RocksEngineTest extends EngineContract {
   }
 
   @Test
-  void damagedCheckpointIsDeletedAndTheEngineOpens() throws IOException {
+  void corruptedCheckpointIsDeletedAndTheEngineOpens() throws IOException {
     put("a", "1");
     engine.createCheckpoint().complete(encode("damaged"));
     engine.close();
@@ -149,7 +149,7 @@ final class RocksEngineTest extends EngineContract {
   }
 
   @Test
-  void damagedBlockFailsReadsAndScans() throws IOException {
+  void corruptedBlockFailsReadsAndScans() throws IOException {
     for (int index = 0; index < 1000; index++) {
       put("key" + index, "value" + index);
     }

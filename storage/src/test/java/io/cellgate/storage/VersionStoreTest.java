@@ -24,7 +24,7 @@ class VersionStoreTest {
     VersionStore store = new VersionStore(new MemoryEngine(), 0, 0, 1 << 10);
     List<NavigableMap<Integer, Integer>> statesByPosition =
         new ArrayList<>(List.of(new TreeMap<>()));
-    Map<Integer, FrozenView> frozenByPosition = new HashMap<>();
+    Map<Integer, SnapshotView> snapshotsByPosition = new HashMap<>();
     Eviction eviction = null;
     boolean written = false;
     for (int position = 1; position <= 3000; position++) {
@@ -75,7 +75,7 @@ class VersionStoreTest {
           .isEqualTo(expectedValue == null ? null : toBytes(expectedValue));
       assertThat(store.findLogIndex(cut)).isEqualTo(cut);
       if (position % 100 == 0) {
-        frozenByPosition.put(cut, store.freeze(cut));
+        snapshotsByPosition.put(cut, store.retain(cut));
       }
     }
     while (store.hasChangeThrough(Long.MAX_VALUE)) {
@@ -86,7 +86,7 @@ class VersionStoreTest {
       eviction = store.startEviction(Long.MAX_VALUE, _ -> MARKER);
     }
     assertThat(store.getMemoryBytes()).isZero();
-    frozenByPosition.forEach((cut, view) ->
+    snapshotsByPosition.forEach((cut, view) ->
         assertThat(readAll(view.scan(new KeyRange(toBytes(0), toBytes(KEY_COUNT)), false)))
             .containsExactlyEntriesOf(statesByPosition.get(cut)));
   }

@@ -4,14 +4,16 @@ import io.cellgate.core.codec.ByteReader;
 
 /**
  * An authenticated, ordered stream of messages. The peer receives a prefix of what was sent. Both
- * ends close after about {@link #SILENCE_TIMEOUT_NANOS} without hearing from the other process; the
- * transport sends its own keepalives.
+ * ends close after about {@link #LIVENESS_TIMEOUT_NANOS} without hearing from the other process;
+ * the transport sends its own keepalives.
  */
 public interface Connection {
-  long SILENCE_TIMEOUT_NANOS = 2_000_000_000L;
+  long LIVENESS_TIMEOUT_NANOS = 2_000_000_000L;
 
-  /** Replaces {@link #SILENCE_TIMEOUT_NANOS} at an end while {@link Handler#isIdle} holds there. */
-  long IDLE_SILENCE_TIMEOUT_NANOS = 12_000_000_000L;
+  /**
+   * Replaces {@link #LIVENESS_TIMEOUT_NANOS} at an end while {@link Handler#isIdle} holds there.
+   */
+  long IDLE_LIVENESS_TIMEOUT_NANOS = 12_000_000_000L;
 
   int MAX_MESSAGE_BYTES = 128 << 20;
 

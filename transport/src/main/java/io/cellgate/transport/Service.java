@@ -2,13 +2,13 @@ package io.cellgate.transport;
 
 /** What a connection is for. A process serves all of its services on one port. */
 public enum Service {
-  /** Consensus messages between the copies of a shard. */
+  /** Consensus messages between the replicas of a shard. */
   REPLICATION,
   /** Bulk state transfer, apart from consensus so that it delays no heartbeat. */
   SNAPSHOT,
-  /** Reads, transactions and recovery inquiries, served by nodes. */
+  /** Reads, transactions and recovery status queries, served by nodes. */
   SHARD,
-  /** Copy reports, from nodes to trackers and from trackers to routers. */
+  /** Replica reports, from nodes to trackers and from trackers to routers. */
   TRACKING,
   /** Status, fault injection and operator commands. */
   ADMIN

@@ -7,8 +7,8 @@ import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.transport.Connection;
 import io.cellgate.transport.Service;
+import io.cellgate.transport.netty.Credentials;
 import io.cellgate.transport.netty.EventLoops;
-import io.cellgate.transport.netty.Membership;
 import io.cellgate.transport.netty.NettyEventLoop;
 import io.cellgate.transport.netty.NettyNetwork;
 import java.util.ArrayDeque;
@@ -35,8 +35,8 @@ final class AdminClient implements AutoCloseable {
   /** The JSON of a reply, or the reason why none arrived. */
   private record Response(byte @Nullable [] json, String error) {}
 
-  AdminClient(Membership membership) {
-    network = new NettyNetwork(loop, membership);
+  AdminClient(Credentials credentials) {
+    network = new NettyNetwork(loop, credentials);
     loop.execute(() ->
         network.setFailureListener((id, reason) -> {
           Session session = sessions.get(id);

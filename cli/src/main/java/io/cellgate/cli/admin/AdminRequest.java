@@ -28,7 +28,7 @@ public sealed interface AdminRequest {
   /** Announces a replaced node. It has no effect unless its generation is the highest known. */
   record SetAddress(Peer peer) implements AdminRequest {}
 
-  record TransferPrimary(int copyIndex) implements AdminRequest {}
+  record TransferPrimary(int replicaIndex) implements AdminRequest {}
 
   record AcceptDataLoss() implements AdminRequest {}
 }

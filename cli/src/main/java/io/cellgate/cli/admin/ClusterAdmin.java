@@ -7,7 +7,7 @@ import io.cellgate.cli.config.ClusterConfig;
 import io.cellgate.cli.config.Faults;
 import io.cellgate.cli.config.ProcessConfig;
 import io.cellgate.node.NodeStatus;
-import io.cellgate.transport.netty.Membership;
+import io.cellgate.transport.netty.Credentials;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -24,14 +24,14 @@ public final class ClusterAdmin implements AutoCloseable {
   private final boolean isOperator;
 
   public ClusterAdmin(ClusterConfig config) {
-    this(config, config.createMembership(Membership.OPERATOR_ID));
+    this(config, config.createCredentials(Credentials.OPERATOR_ID));
   }
 
-  /** Connects as {@code membership}. A cluster process can only read status. */
-  public ClusterAdmin(ClusterConfig config, Membership membership) {
+  /** Connects as {@code credentials}. A cluster process can only read status. */
+  public ClusterAdmin(ClusterConfig config, Credentials credentials) {
     this.config = config;
-    this.client = new AdminClient(membership);
-    this.isOperator = membership.localId().equals(Membership.OPERATOR_ID);
+    this.client = new AdminClient(credentials);
+    this.isOperator = credentials.localId().equals(Credentials.OPERATOR_ID);
   }
 
   public ClusterStatus getStatus() {
@@ -104,7 +104,7 @@ public final class ClusterAdmin implements AutoCloseable {
   /** Makes {@code nodeId} its shard's primary. */
   public void movePrimary(String nodeId) {
     int shard = config.getNode(nodeId).shard();
-    List<String> copyIds = config.getCopyIds(shard);
+    List<String> replicaIds = config.getReplicaIds(shard);
     Polling.waitUntilResolved(
         nodeId + " did not become primary",
         TRANSFER_TIMEOUT,
@@ -125,8 +125,8 @@ public final class ClusterAdmin implements AutoCloseable {
           }
           if (state.replication().primaryIndex() >= 0) {
             sendRequest(
-                List.of(copyIds.get(state.replication().primaryIndex())),
-                new AdminRequest.TransferPrimary(copyIds.indexOf(nodeId)));
+                List.of(replicaIds.get(state.replication().primaryIndex())),
+                new AdminRequest.TransferPrimary(replicaIds.indexOf(nodeId)));
           }
           return List.of(
               ("its role is " + state.role() + ". " + target.server().problem()).strip());

@@ -8,7 +8,7 @@ import io.cellgate.export.ExportException;
 import io.cellgate.export.ExportOptions;
 import io.cellgate.export.Manifest;
 import io.cellgate.export.cut.NodeClient;
-import io.cellgate.transport.netty.Membership;
+import io.cellgate.transport.netty.Credentials;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -19,7 +19,7 @@ public final class ClusterExports {
   private ClusterExports() {}
 
   public static NodeClient connectToNodes(ClusterConfig config) {
-    return new NodeClient(config.getTopology(), config.createMembership(Membership.OPERATOR_ID));
+    return new NodeClient(config.getTopology(), config.createCredentials(Credentials.OPERATOR_ID));
   }
 
   /** Calls {@link Export#runExport}, and reports every failure as a {@link CommandException}. */

@@ -68,7 +68,7 @@ public record ClusterStatus(String clusterId, List<Router> routers, List<Node> n
     }
   }
 
-  public List<Node> getCopies(int shard) {
+  public List<Node> getReplicas(int shard) {
     return nodes.stream().filter(node -> node.shard() == shard).toList();
   }
 
@@ -78,7 +78,7 @@ public record ClusterStatus(String clusterId, List<Router> routers, List<Node> n
 
   /** Returns the primary of {@code shard}, or null. A deposed one may not know it yet. */
   public @Nullable Node findPrimary(int shard) {
-    return getCopies(shard).stream()
+    return getReplicas(shard).stream()
         .filter(node -> node.role() == Role.PRIMARY)
         .max(
             Comparator.comparingLong(node -> requireNonNull(node.findState()).replication().term()))

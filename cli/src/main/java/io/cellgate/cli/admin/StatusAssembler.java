@@ -59,7 +59,7 @@ final class StatusAssembler {
             : TimeUnit.NANOSECONDS.toMillis(state.cutAgeNanos()),
         state == null || state.unavailableShardCount() == 0
             ? getProblem(router)
-            : "it knows no primary or no readable copy of "
+            : "it knows no primary or no readable replica of "
                 + state.unavailableShardCount()
                 + " shards",
         process);

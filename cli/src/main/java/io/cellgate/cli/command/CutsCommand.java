@@ -5,8 +5,8 @@ import io.cellgate.cli.admin.ClusterExports;
 import io.cellgate.cli.config.ClusterConfig;
 import io.cellgate.core.topology.NodeSpec;
 import io.cellgate.export.cut.NodeClient;
-import io.cellgate.transport.protocol.FrozenCutStatus;
 import io.cellgate.transport.protocol.Reply;
+import io.cellgate.transport.protocol.RetainedSnapshotStatus;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.Comparator;
@@ -19,16 +19,16 @@ import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
-/** The commands for the cuts that exports and long snapshots have frozen. */
+/** The commands for the cuts that exports and long snapshots have retained. */
 @Command(
     name = "cuts",
-    description = "Lists and releases frozen cuts.",
+    description = "Lists and releases retained snapshots.",
     subcommands = {CutsCommand.ListCuts.class, CutsCommand.ReleaseCut.class})
 final class CutsCommand {
-  /** Returns each cut's status on every reachable copy that holds it, by hexadecimal id. */
-  private static Map<String, List<FrozenCutStatus>> findCuts(
+  /** Returns each cut's status on every reachable replica that holds it, by hexadecimal id. */
+  private static Map<String, List<RetainedSnapshotStatus>> findCuts(
       NodeClient client, PrintWriter output) {
-    Map<NodeSpec, Reply.FrozenList> lists = client.listFrozenCuts();
+    Map<NodeSpec, Reply.SnapshotList> lists = client.listRetainedSnapshots();
     if (lists.isEmpty()) {
       throw new CommandException("no node is reachable");
     }
@@ -39,7 +39,7 @@ final class CutsCommand {
     }
     return lists.values().stream()
         .flatMap(list -> list.cuts().stream())
-        .sorted(Comparator.comparingLong(FrozenCutStatus::position))
+        .sorted(Comparator.comparingLong(RetainedSnapshotStatus::position))
         .collect(
             Collectors.groupingBy(
                 cut -> HexFormat.of().toHexDigits(cut.id()),
@@ -47,34 +47,37 @@ final class CutsCommand {
                 Collectors.toList()));
   }
 
-  @Command(name = "list", description = "Lists the frozen cuts, oldest first.")
+  @Command(name = "list", description = "Lists the retained snapshots, oldest first.")
   static final class ListCuts extends ClusterSubcommand {
     @Override
     void execute(ClusterConfig config, PrintWriter output) {
       TextTable table =
           new TextTable("ID", "AGE", "COPIES", "DURABLE", "LEASE LEFT", "MAX RETAINED", "OWNER");
       try (NodeClient client = ClusterExports.connectToNodes(config)) {
-        findCuts(client, output).forEach((id, copies) -> addRow(table, id, copies, client));
+        findCuts(client, output).forEach((id, replicas) -> addRow(table, id, replicas, client));
       }
       if (table.isEmpty()) {
-        output.println("No cut is frozen.");
+        output.println("No cut is retained.");
       } else {
         table.print(output);
       }
     }
 
     private static void addRow(
-        TextTable table, String id, List<FrozenCutStatus> copies, NodeClient client) {
-      FrozenCutStatus first = copies.getFirst();
+        TextTable table, String id, List<RetainedSnapshotStatus> replicas, NodeClient client) {
+      RetainedSnapshotStatus first = replicas.getFirst();
       long leaseNanos =
-          copies.stream().mapToLong(FrozenCutStatus::remainingLeaseNanos).min().orElseThrow();
+          replicas.stream()
+              .mapToLong(RetainedSnapshotStatus::remainingLeaseNanos)
+              .min()
+              .orElseThrow();
       long retainedBytes =
-          copies.stream().mapToLong(FrozenCutStatus::retainedBytes).max().orElseThrow();
+          replicas.stream().mapToLong(RetainedSnapshotStatus::retainedBytes).max().orElseThrow();
       table.addRow(
           id,
           Duration.ofNanos(client.getPosition() - first.position()).toSeconds() + " s",
-          copies.size(),
-          copies.stream().filter(FrozenCutStatus::durable).count(),
+          replicas.size(),
+          replicas.stream().filter(RetainedSnapshotStatus::durable).count(),
           Duration.ofNanos(leaseNanos).toSeconds() + " s",
           String.format(Locale.ROOT, "%.1f MB", retainedBytes / 1e6),
           first.owner().replaceAll("\\p{Cntrl}", "?"));
@@ -83,7 +86,7 @@ final class CutsCommand {
 
   @Command(
       name = "release",
-      description = "Releases a frozen cut. The export or snapshot that uses it fails.")
+      description = "Releases a retained snapshot. The export or snapshot that uses it fails.")
   static final class ReleaseCut extends ClusterSubcommand {
     @Parameters(paramLabel = "ID", description = "An id from 'cellgate cuts list'.")
     private String id;
@@ -91,13 +94,13 @@ final class CutsCommand {
     @Override
     void execute(ClusterConfig config, PrintWriter output) {
       try (NodeClient client = ClusterExports.connectToNodes(config)) {
-        List<FrozenCutStatus> copies =
+        List<RetainedSnapshotStatus> replicas =
             findCuts(client, output).get(id.strip().toLowerCase(Locale.ROOT));
-        if (copies == null) {
+        if (replicas == null) {
           throw new CommandException("no reachable node holds a cut with id '" + id + "'");
         }
-        client.releaseCut(copies.getFirst().id());
-        output.println("Released the cut on " + copies.size() + " copies.");
+        client.releaseCut(replicas.getFirst().id());
+        output.println("Released the cut on " + replicas.size() + " replicas.");
       }
     }
   }

@@ -41,7 +41,7 @@ final class DemoCommand implements Callable<Integer> {
       output.println(
           "Starting "
               + SHARD_COUNT
-              + " shards of 5 copies in sites a, b and c, 40 ms apart, in "
+              + " shards of 5 replicas in sites a, b and c, 40 ms apart, in "
               + directory);
       ClusterConfig config =
           LocalCluster.up(

@@ -55,7 +55,7 @@ final class ExportCommand extends ClusterSubcommand {
   @Option(
       names = "--worker-index",
       paramLabel = "I",
-      description = "This process's number, from 0. Worker 0 freezes the cut.")
+      description = "This process's number, from 0. Worker 0 retains the cut.")
   private int workerIndex;
 
   @Option(
@@ -75,7 +75,7 @@ final class ExportCommand extends ClusterSubcommand {
       names = "--disk-budget",
       paramLabel = "SIZE",
       converter = ByteSizes.class,
-      description = "The disk space that the cut may retain on each copy (default: 32GB).")
+      description = "The disk space that the cut may retain on each replica (default: 32GB).")
   private long diskBudgetBytes = ExportOptions.DEFAULT.diskBudgetBytes();
 
   @Option(

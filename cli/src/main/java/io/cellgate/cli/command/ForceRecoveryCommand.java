@@ -17,7 +17,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "force-recovery",
     description =
-        "Restarts a shard that has no quorum from the copies that are running. Without --accept-data-loss, it only states what may be lost.")
+        "Restarts a shard that has no quorum from the replicas that are running. Without --accept-data-loss, it only states what may be lost.")
 final class ForceRecoveryCommand extends ClusterSubcommand {
   private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(60);
 
@@ -35,7 +35,7 @@ final class ForceRecoveryCommand extends ClusterSubcommand {
 
   @Override
   void execute(ClusterConfig config, PrintWriter output) {
-    List<String> copyIds = config.getCopyIds(shard);
+    List<String> replicaIds = config.getReplicaIds(shard);
     try (ClusterAdmin admin = new ClusterAdmin(config)) {
       ClusterStatus status = admin.getStatus();
       ClusterStatus.Node primary = status.findPrimary(shard);
@@ -44,13 +44,13 @@ final class ForceRecoveryCommand extends ClusterSubcommand {
             "shard " + shard + " has a primary, " + primary.id() + ", and needs no recovery");
       }
       List<String> runningIds =
-          copyIds.stream().filter(id -> status.getNode(id).process() != null).toList();
-      printCopies(status, output);
+          replicaIds.stream().filter(id -> status.getNode(id).process() != null).toList();
+      printReplicas(status, output);
       if (runningIds.size() < Placement.QUORUM_SIZE) {
         throw new CommandException(
             "only "
                 + runningIds.size()
-                + " copies are running, and recovery takes "
+                + " replicas are running, and recovery takes "
                 + Placement.QUORUM_SIZE
                 + "; start more, with empty data directories if need be, or use 'cluster replace-node'");
       }
@@ -63,7 +63,8 @@ final class ForceRecoveryCommand extends ClusterSubcommand {
           ClusterAdmin.formatErrors(
               admin.sendRequest(runningIds, new AdminRequest.AcceptDataLoss()));
       if (!errors.isEmpty()) {
-        throw new CommandException("some copies did not answer:" + Polling.formatProblems(errors));
+        throw new CommandException(
+            "some replicas did not answer:" + Polling.formatProblems(errors));
       }
       Polling.waitUntilResolved(
           "shard " + shard + " elected no primary",
@@ -76,16 +77,16 @@ final class ForceRecoveryCommand extends ClusterSubcommand {
     output.println("Shard " + shard + " has a primary again.");
   }
 
-  private void printCopies(ClusterStatus status, PrintWriter output) {
+  private void printReplicas(ClusterStatus status, PrintWriter output) {
     TextTable table = new TextTable("NODE", "ROLE", "TERM", "LAST INDEX", "NOTE");
-    for (ClusterStatus.Node copy : status.getCopies(shard)) {
-      NodeStatus state = copy.findState();
+    for (ClusterStatus.Node replica : status.getReplicas(shard)) {
+      NodeStatus state = replica.findState();
       table.addRow(
-          copy.id(),
-          copy.role(),
+          replica.id(),
+          replica.role(),
           state == null ? null : state.replication().term(),
           state == null ? null : state.replication().lastIndex(),
-          copy.problem());
+          replica.problem());
     }
     table.print(output);
   }
@@ -96,10 +97,10 @@ final class ForceRecoveryCommand extends ClusterSubcommand {
 
         Shard %d would continue from the logs of %s.
         What may be lost:
-          - every acknowledged write that is in none of these logs, even if a stopped copy has it;
+          - every acknowledged write that is in none of these logs, even if a stopped replica has it;
           - this shard's part of cross-shard transactions among those writes, while other shards keep theirs;
           - the promise of position tokens issued for those writes.
-        If the stopped copies can return, start them instead: all five recover by themselves while at most two disks are empty.
+        If the stopped replicas can return, start them instead: all five recover by themselves while at most two disks are empty.
         Otherwise, empty their data directories before they ever start again.
         """,
         shard, String.join(", ", runningIds));

@@ -52,7 +52,7 @@ final class LifecycleCommands {
     void execute(ClusterConfig config, PrintWriter output) {
       ClusterCreation.markNodes(config, selector.selectLocalIds(config));
       output.println(
-          "The nodes are prepared. Each shard forms when all five of its copies have started.");
+          "The nodes are prepared. Each shard forms when all five of its replicas have started.");
     }
   }
 }

@@ -26,7 +26,7 @@ final class MaintenanceCommands {
   @Command(
       name = "drain",
       description =
-          "Moves primaries and reads off a node, host or site. Drained copies still replicate and vote.")
+          "Moves primaries and reads off a node, host or site. Drained replicas still replicate and vote.")
   static final class Drain extends ClusterSubcommand {
     @Mixin private ProcessSelector selector;
 
@@ -47,17 +47,19 @@ final class MaintenanceCommands {
 
     private static void requireQuorumWithout(List<String> ids, ClusterStatus status) {
       for (int shard = 0; shard < status.countShards(); shard++) {
-        List<ClusterStatus.Node> copies = status.getCopies(shard);
+        List<ClusterStatus.Node> replicas = status.getReplicas(shard);
         long remainingCount =
-            copies.stream().filter(copy -> !ids.contains(copy.id()) && isInService(copy)).count();
-        if (copies.stream().anyMatch(copy -> ids.contains(copy.id()))
+            replicas.stream()
+                .filter(replica -> !ids.contains(replica.id()) && isInService(replica))
+                .count();
+        if (replicas.stream().anyMatch(replica -> ids.contains(replica.id()))
             && remainingCount < Placement.QUORUM_SIZE) {
           throw new CommandException(
               "draining would leave shard "
                   + shard
                   + " with "
                   + remainingCount
-                  + " copies in service, and a quorum takes "
+                  + " replicas in service, and a quorum takes "
                   + Placement.QUORUM_SIZE);
         }
       }
@@ -109,14 +111,14 @@ final class MaintenanceCommands {
       TextTable table = new TextTable("TRANSACTION", "SHARD", "AGE", "PARTICIPANTS", "REPORTED BY");
       for (int shard = 0; shard < status.countShards(); shard++) {
         ClusterStatus.Node newest =
-            status.getCopies(shard).stream()
-                .filter(copy -> copy.findState() != null)
+            status.getReplicas(shard).stream()
+                .filter(replica -> replica.findState() != null)
                 .max(
                     Comparator.comparingLong(
-                        copy -> requireNonNull(copy.findState()).appliedIndex()))
+                        replica -> requireNonNull(replica.findState()).appliedIndex()))
                 .orElse(null);
         if (newest == null) {
-          table.addRow("unknown", shard, null, null, "no copy answered");
+          table.addRow("unknown", shard, null, null, "no replica answered");
           continue;
         }
         for (NodeStatus.InDoubt transaction : requireNonNull(newest.findState()).inDoubt()) {

@@ -89,7 +89,7 @@ final class ReplaceNodeCommand extends ClusterSubcommand {
       output.println(
           "  - run 'cellgate certificates' if the host is new, and copy its secrets to it");
     }
-    output.println("  - copy " + config.getFile() + " to every host");
+    output.println("  - replica " + config.getFile() + " to every host");
     output.printf(
         "  - on %s, with no data directories for them, run 'cluster start --id %s'%n",
         host, String.join(",", ids));
@@ -161,9 +161,10 @@ final class ReplaceNodeCommand extends ClusterSubcommand {
       throw new CommandException(process.id() + " is still running; stop it first");
     }
     if (!process.isRouter()
-        && status.getCopies(process.shard()).stream().allMatch(copy -> copy.process() == null)) {
+        && status.getReplicas(process.shard()).stream()
+            .allMatch(replica -> replica.process() == null)) {
       throw new CommandException(
-          "no copy of shard " + process.shard() + " answered, so none could be informed");
+          "no replica of shard " + process.shard() + " answered, so none could be informed");
     }
   }
 }

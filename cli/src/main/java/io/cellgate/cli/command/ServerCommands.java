@@ -25,7 +25,7 @@ abstract class ServerCommands implements Callable<Integer> {
       description = "The process's id in that file.")
   String id;
 
-  @Command(name = "node", description = "Runs one copy of one shard in the foreground.")
+  @Command(name = "node", description = "Runs one replica of one shard in the foreground.")
   static final class Node extends ServerCommands {
     @Override
     public Integer call() throws IOException, InterruptedException {

@@ -67,7 +67,7 @@ final class StartupCacheCommand implements Callable<Integer> {
     }
     ProcessConfig router = config.getRouters().getFirst();
     // As a router, since the operator would test the locks that this JVM holds.
-    try (ClusterAdmin admin = new ClusterAdmin(config, config.createMembership(router.id()))) {
+    try (ClusterAdmin admin = new ClusterAdmin(config, config.createCredentials(router.id()))) {
       admin.waitUntilServing(Duration.ofSeconds(60));
     }
     String url =
@@ -100,7 +100,7 @@ final class StartupCacheCommand implements Callable<Integer> {
   }
 
   private static void deleteFiles(ClusterConfig config) {
-    config.getProcessIds().forEach(id -> new DataDirectory(config, id).deleteMirror());
+    config.getProcessIds().forEach(id -> new DataDirectory(config, id).deleteRollbackRecord());
     DurableFiles.deleteTree(config.getDataRoot());
   }
 }

@@ -144,7 +144,7 @@ final class VerifyCommand implements Callable<Integer> {
     return faultKinds;
   }
 
-  /** A disk fault on top of a stopped copy could exceed what the cluster tolerates. */
+  /** A disk fault on top of a stopped replica could exceed what the cluster tolerates. */
   private static void requireAllRunning(ClusterConfig config) {
     Set<String> stoppedIds = new TreeSet<>(config.getProcessIds());
     stoppedIds.removeAll(new ProcessLauncher(config).findPids(stoppedIds).keySet());

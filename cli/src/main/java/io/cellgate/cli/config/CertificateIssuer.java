@@ -1,7 +1,7 @@
 package io.cellgate.cli.config;
 
 import io.cellgate.cli.CommandException;
-import io.cellgate.transport.netty.Membership;
+import io.cellgate.transport.netty.Credentials;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;
@@ -68,7 +68,7 @@ public final class CertificateIssuer {
       }
       List<String> names =
           Stream.concat(
-                  Stream.of(Membership.OPERATOR_ID),
+                  Stream.of(Credentials.OPERATOR_ID),
                   config.getProcesses().stream().map(ProcessConfig::host))
               .distinct()
               .filter(

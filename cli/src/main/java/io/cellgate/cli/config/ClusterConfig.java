@@ -5,8 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.cellgate.cli.CommandException;
 import io.cellgate.core.topology.NodeSpec;
 import io.cellgate.core.topology.Topology;
+import io.cellgate.transport.netty.Credentials;
 import io.cellgate.transport.netty.InjectedLinks;
-import io.cellgate.transport.netty.Membership;
 import io.cellgate.transport.netty.Peer;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -120,7 +120,7 @@ public final class ClusterConfig {
         .toList();
   }
 
-  public List<String> getCopyIds(int shard) {
+  public List<String> getReplicaIds(int shard) {
     if (shard < 0 || shard >= topology.getShardCount()) {
       throw new CommandException(
           "shard "
@@ -128,7 +128,7 @@ public final class ClusterConfig {
               + " does not exist; the shards are 0 to "
               + (topology.getShardCount() - 1));
     }
-    return topology.getCopies(shard).stream().map(NodeSpec::id).toList();
+    return topology.getReplicas(shard).stream().map(NodeSpec::id).toList();
   }
 
   public ClusterConfig withProcess(ProcessConfig process) {
@@ -175,10 +175,10 @@ public final class ClusterConfig {
   }
 
   /** Returns the credentials and address book of {@code localId}, a process or the operator. */
-  public Membership createMembership(String localId, Map<String, Peer> peers) {
+  public Credentials createCredentials(String localId, Map<String, Peer> peers) {
     String certificateName =
-        localId.equals(Membership.OPERATOR_ID) ? localId : getProcess(localId).host();
-    return new Membership(
+        localId.equals(Credentials.OPERATOR_ID) ? localId : getProcess(localId).host();
+    return new Credentials(
         settings.clusterId() ^ computePlacementChecksum(),
         localId,
         peers,
@@ -190,8 +190,8 @@ public final class ClusterConfig {
   }
 
   /** Returns the credentials of {@code localId} with the addresses in this file. */
-  public Membership createMembership(String localId) {
-    return createMembership(localId, getPeers());
+  public Credentials createCredentials(String localId) {
+    return createCredentials(localId, getPeers());
   }
 
   public Map<String, Peer> getPeers() {

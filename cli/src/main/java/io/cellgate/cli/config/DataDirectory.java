@@ -132,16 +132,20 @@ public final class DataDirectory {
     }
   }
 
-  /** Returns a directory that outlives this process but not the boot, for the vote mirror. */
-  public Path createMirrorDirectory() throws IOException {
+  /**
+   * Returns a directory that outlives this process but not the boot, for the rollback-detection
+   * record.
+   */
+  public Path createRollbackRecordDirectory() throws IOException {
     if (!Files.isWritable(SHARED_MEMORY)
         || !Files.getFileStore(SHARED_MEMORY).type().equals("tmpfs")) {
-      // On disk a mirror could be restored from a backup, so none may survive a restart.
+      // On disk a rollback-detection record could be restored from a backup, so none may survive a
+      // restart.
       Path directory = path.resolve("mirror");
       DurableFiles.deleteTree(directory);
       return directory;
     }
-    Path directory = getSharedMirrorDirectory();
+    Path directory = getSharedRollbackRecordDirectory();
     DurableFiles.createDirectories(directory);
     if (!Files.getOwner(directory, LinkOption.NOFOLLOW_LINKS)
         .equals(Files.getOwner(getLockFile()))) {
@@ -150,13 +154,13 @@ public final class DataDirectory {
     return directory;
   }
 
-  /** Deletes the vote mirror of a stopped node. Its next start is unverified. */
-  public void deleteMirror() {
-    DurableFiles.deleteTree(getSharedMirrorDirectory());
+  /** Deletes the rollback-detection record of a stopped node. Its next start is unverified. */
+  public void deleteRollbackRecord() {
+    DurableFiles.deleteTree(getSharedRollbackRecordDirectory());
   }
 
   /** The path's hash separates copies of one cluster directory on the same machine. */
-  private Path getSharedMirrorDirectory() {
+  private Path getSharedRollbackRecordDirectory() {
     return SHARED_MEMORY.resolve(
         "cellgate-%s-%s-%08x"
             .formatted(

@@ -1,6 +1,6 @@
 package io.cellgate.cli.config;
 
-import io.cellgate.transport.netty.Membership;
+import io.cellgate.transport.netty.Credentials;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.NetworkInterface;
@@ -15,7 +15,7 @@ public final class Hosts {
   /** Returns the canonical form of {@code text}, or throws IllegalArgumentException. */
   public static String parse(String text) {
     String host = text.strip().toLowerCase(Locale.ROOT).replaceFirst("^\\[(.*)]$", "$1");
-    if (host.equals(Membership.OPERATOR_ID) || host.equals("ca")) {
+    if (host.equals(Credentials.OPERATOR_ID) || host.equals("ca")) {
       throw new IllegalArgumentException(
           "'" + host + "' is reserved as a certificate name; use the host's full name");
     }

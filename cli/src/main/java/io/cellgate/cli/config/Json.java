@@ -1,5 +1,6 @@
 package io.cellgate.cli.config;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -7,11 +8,14 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.cellgate.cli.CommandException;
+import io.cellgate.node.NodeStatus;
+import io.cellgate.transport.protocol.RetainedSnapshotStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The JSON dialect of all files and admin messages: snake_case, with comments allowed. */
@@ -26,7 +30,14 @@ public final class Json {
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .addMixIn(NodeStatus.class, NodeStatusNames.class)
           .build();
+
+  /** The documented field names that differ from those of {@link NodeStatus}. */
+  private interface NodeStatusNames {
+    @JsonProperty("frozen_cuts")
+    List<RetainedSnapshotStatus> retainedSnapshots();
+  }
 
   private Json() {}
 

@@ -3,7 +3,7 @@ package io.cellgate.cli.config;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.cli.CommandException;
-import io.cellgate.transport.netty.Membership;
+import io.cellgate.transport.netty.Credentials;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -18,15 +18,15 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
-/** Places each shard's five copies 2+2+1 over three sites, and validates such a placement. */
+/** Places each shard's five replicas 2+2+1 over three sites, and validates such a placement. */
 public final class Placement {
   public static final int SITE_COUNT = 3;
-  public static final int COPY_COUNT = 5;
+  public static final int REPLICA_COUNT = 5;
   public static final int QUORUM_SIZE = 3;
 
-  private static final int MAX_COPIES_PER_SITE = 2;
+  private static final int MAX_REPLICAS_PER_SITE = 2;
   private static final Set<String> RESERVED_IDS =
-      Set.of(Membership.OPERATOR_ID, "logs", "secrets", "creating");
+      Set.of(Credentials.OPERATOR_ID, "logs", "secrets", "creating");
 
   /** Assigns the ports of a new process. */
   public interface PortSource {
@@ -37,7 +37,7 @@ public final class Placement {
 
   private Placement() {}
 
-  /** Returns a router on every host, and each site's copies spread over its hosts. */
+  /** Returns a router on every host, and each site's replicas spread over its hosts. */
   public static List<ProcessConfig> placeProcesses(
       Map<String, List<String>> hostsBySite, int shardCount, PortSource ports) {
     return placeProcesses(hostsBySite, Map.of(), shardCount, ports);
@@ -51,8 +51,8 @@ public final class Placement {
       PortSource ports) {
     List<String> sites = hostsBySite.keySet().stream().sorted().toList();
     requireSiteCount(sites);
-    List<ProcessConfig> copies = createCopies(sites, shardCount);
-    Map<String, String> hostsById = assignHosts(sortNodes(copies), hostsBySite);
+    List<ProcessConfig> replicas = createReplicas(sites, shardCount);
+    Map<String, String> hostsById = assignHosts(sortNodes(replicas), hostsBySite);
     List<ProcessConfig> processes = new ArrayList<>();
     for (String site : sites) {
       List<String> routerHosts =
@@ -68,56 +68,62 @@ public final class Placement {
                 ports.nextPort(host),
                 ports.getMysqlPort(sites.indexOf(site))));
       }
-      for (ProcessConfig copy : copies) {
-        if (copy.site().equals(site)) {
-          String host = requireNonNull(hostsById.get(copy.id()));
+      for (ProcessConfig replica : replicas) {
+        if (replica.site().equals(site)) {
+          String host = requireNonNull(hostsById.get(replica.id()));
           processes.add(
               ProcessConfig.createNode(
-                  copy.id(), site, host, ports.nextPort(host), ports.nextPort(host), copy.shard()));
+                  replica.id(),
+                  site,
+                  host,
+                  ports.nextPort(host),
+                  ports.nextPort(host),
+                  replica.shard()));
         }
       }
     }
     return processes;
   }
 
-  /** Returns every shard's copies, with no address yet. */
-  private static List<ProcessConfig> createCopies(List<String> sites, int shardCount) {
-    List<ProcessConfig> copies = new ArrayList<>();
+  /** Returns every shard's replicas, with no address yet. */
+  private static List<ProcessConfig> createReplicas(List<String> sites, int shardCount) {
+    List<ProcessConfig> replicas = new ArrayList<>();
     for (int shard = 0; shard < shardCount; shard++) {
       for (String site : sites) {
-        int copyCount = site.equals(sites.get((shard + 2) % SITE_COUNT)) ? 1 : MAX_COPIES_PER_SITE;
-        for (int copyIndex = 0; copyIndex < copyCount; copyIndex++) {
-          copies.add(
+        int replicaCount =
+            site.equals(sites.get((shard + 2) % SITE_COUNT)) ? 1 : MAX_REPLICAS_PER_SITE;
+        for (int replicaIndex = 0; replicaIndex < replicaCount; replicaIndex++) {
+          replicas.add(
               ProcessConfig.createNode(
-                  "shard-" + shard + "-" + site + "-" + copyIndex, site, "", 0, 0, shard));
+                  "shard-" + shard + "-" + site + "-" + replicaIndex, site, "", 0, 0, shard));
         }
       }
     }
-    return copies;
+    return replicas;
   }
 
   /**
-   * Returns a host for the id of each of {@code sortedCopies}: its site's least used one, apart
-   * from its shard's other copy where possible. All shards' preferred primaries go first, then the
-   * second choices, and so on, because the work of a copy depends on that rank.
+   * Returns a host for the id of each of {@code sortedReplicas}: its site's least used one, apart
+   * from its shard's other replica where possible. All shards' preferred primaries go first, then
+   * the second choices, and so on, because the work of a replica depends on that rank.
    */
   private static Map<String, String> assignHosts(
-      List<ProcessConfig> sortedCopies, Map<String, List<String>> hostsBySite) {
+      List<ProcessConfig> sortedReplicas, Map<String, List<String>> hostsBySite) {
     Map<String, Set<Integer>> shardsByHost = new HashMap<>();
     Function<String, Set<Integer>> getShards =
         host -> shardsByHost.computeIfAbsent(host, _ -> new HashSet<>());
     Map<String, String> hostsById = new HashMap<>();
-    for (int rank = 0; rank < COPY_COUNT; rank++) {
-      for (int index = rank; index < sortedCopies.size(); index += COPY_COUNT) {
-        ProcessConfig copy = sortedCopies.get(index);
+    for (int rank = 0; rank < REPLICA_COUNT; rank++) {
+      for (int index = rank; index < sortedReplicas.size(); index += REPLICA_COUNT) {
+        ProcessConfig replica = sortedReplicas.get(index);
         String host =
             Collections.min(
-                requireNonNull(hostsBySite.get(copy.site())),
+                requireNonNull(hostsBySite.get(replica.site())),
                 Comparator.comparing(
-                        (String candidate) -> getShards.apply(candidate).contains(copy.shard()))
+                        (String candidate) -> getShards.apply(candidate).contains(replica.shard()))
                     .thenComparingInt(candidate -> getShards.apply(candidate).size()));
-        getShards.apply(host).add(copy.shard());
-        hostsById.put(copy.id(), host);
+        getShards.apply(host).add(replica.shard());
+        hostsById.put(replica.id(), host);
       }
     }
     return hostsById;
@@ -134,43 +140,44 @@ public final class Placement {
         throw new CommandException("routers has no router in site '" + site + "'");
       }
     }
-    NavigableMap<Integer, List<ProcessConfig>> copiesByShard = groupByShard(processes);
-    for (int shard = 0; shard <= copiesByShard.lastKey(); shard++) {
-      List<ProcessConfig> copies = copiesByShard.getOrDefault(shard, List.of());
+    NavigableMap<Integer, List<ProcessConfig>> replicasByShard = groupByShard(processes);
+    for (int shard = 0; shard <= replicasByShard.lastKey(); shard++) {
+      List<ProcessConfig> replicas = replicasByShard.getOrDefault(shard, List.of());
       Map<String, Long> countsBySite =
-          copies.stream()
+          replicas.stream()
               .collect(
                   Collectors.groupingBy(ProcessConfig::site, TreeMap::new, Collectors.counting()));
-      if (copies.size() != COPY_COUNT
-          || Collections.max(countsBySite.values()) > MAX_COPIES_PER_SITE) {
+      if (replicas.size() != REPLICA_COUNT
+          || Collections.max(countsBySite.values()) > MAX_REPLICAS_PER_SITE) {
         throw new CommandException(
             "nodes has "
-                + copies.size()
-                + " copies of shard "
+                + replicas.size()
+                + " replicas of shard "
                 + shard
                 + ", by site "
                 + countsBySite
                 + "; surviving a site loss takes "
-                + COPY_COUNT
-                + " copies placed 2+2+1");
+                + REPLICA_COUNT
+                + " replicas placed 2+2+1");
       }
     }
   }
 
   /**
-   * Returns the nodes by shard and then by preference as primary. Copies are identified by index in
-   * this order, so it depends on nothing that a reformatted file could change.
+   * Returns the nodes by shard and then by preference as primary. Replicas are identified by index
+   * in this order, so it depends on nothing that a reformatted file could change.
    */
   static List<ProcessConfig> sortNodes(List<ProcessConfig> processes) {
     List<ProcessConfig> nodes = new ArrayList<>();
-    groupByShard(processes).forEach((shard, copies) -> nodes.addAll(sortCopies(shard, copies)));
+    groupByShard(processes)
+        .forEach((shard, replicas) -> nodes.addAll(sortReplicas(shard, replicas)));
     return List.copyOf(nodes);
   }
 
-  private static List<ProcessConfig> sortCopies(int shard, List<ProcessConfig> copies) {
+  private static List<ProcessConfig> sortReplicas(int shard, List<ProcessConfig> replicas) {
     List<List<ProcessConfig>> sites =
         new ArrayList<>(
-            copies.stream()
+            replicas.stream()
                 .sorted(Comparator.comparing(ProcessConfig::id))
                 .collect(
                     Collectors.groupingBy(ProcessConfig::site, TreeMap::new, Collectors.toList()))
@@ -182,12 +189,12 @@ public final class Placement {
     int round = shard / SITE_COUNT;
     List<ProcessConfig> first = sites.get(round % 2);
     List<ProcessConfig> second = sites.get(1 - round % 2);
-    int copyIndex = round / 2 % 2;
+    int replicaIndex = round / 2 % 2;
     return List.of(
-        first.get(copyIndex),
-        second.get(copyIndex),
-        first.get(1 - copyIndex),
-        second.get(1 - copyIndex),
+        first.get(replicaIndex),
+        second.get(replicaIndex),
+        first.get(1 - replicaIndex),
+        second.get(1 - replicaIndex),
         sites.getLast().getFirst());
   }
 

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cellgate.cli.CommandException;
 import io.cellgate.core.auth.PasswordHash;
-import io.cellgate.transport.netty.Membership;
+import io.cellgate.transport.netty.Credentials;
 import io.cellgate.transport.netty.PeerTls;
 import io.cellgate.transport.netty.TlsIdentity;
 import io.netty.handler.ssl.SslContext;
@@ -87,7 +87,7 @@ public record Secrets(Path directory) {
             "TLS is required, but "
                 + file
                 + " is missing; "
-                + (name.equals(Membership.OPERATOR_ID)
+                + (name.equals(Credentials.OPERATOR_ID)
                     ? "run this command on the operator's machine, after 'cellgate certificates'"
                     : "copy it from the operator's machine, where 'cellgate certificates' creates it"));
       }

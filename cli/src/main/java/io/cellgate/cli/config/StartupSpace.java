@@ -31,8 +31,8 @@ public final class StartupSpace {
   }
 
   /**
-   * On a full disk, deletes the frozen cuts of the closed engine in {@code engineDirectory}, which
-   * other copies also hold. Throws {@link CommandException} if the disk is still full.
+   * On a full disk, deletes the retained snapshots of the closed engine in {@code engineDirectory},
+   * which other replicas also hold. Throws {@link CommandException} if the disk is still full.
    */
   public void reclaimOrFail(Path engineDirectory) {
     if (findShortage().isEmpty()) {
@@ -43,7 +43,7 @@ public final class StartupSpace {
     if (shortage.isPresent()) {
       throw new CommandException(shortage.get());
     }
-    LOGGER.warn("The disk was full, so the frozen cuts in {} were deleted", engineDirectory);
+    LOGGER.warn("The disk was full, so the retained snapshots in {} were deleted", engineDirectory);
   }
 
   /** Describes the lack of space, if there is one. */

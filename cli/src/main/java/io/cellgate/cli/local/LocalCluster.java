@@ -126,7 +126,7 @@ public final class LocalCluster {
     int shardCount = Objects.requireNonNullElse(options.shardCount(), DEFAULT_SHARD_COUNT);
     long memoryBytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-    long nodeCount = (long) shardCount * Placement.COPY_COUNT;
+    long nodeCount = (long) shardCount * Placement.REPLICA_COUNT;
     if (nodeCount * MIN_PROCESS_BYTES > memoryBytes) {
       throw new CommandException(
           shardCount

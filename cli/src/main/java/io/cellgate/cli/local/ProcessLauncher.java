@@ -101,7 +101,7 @@ public final class ProcessLauncher {
 
   /** Deletes the vote mirrors of the stopped {@code ids}, and the faults if nothing runs here. */
   public void releaseResources(Collection<String> ids) {
-    ids.forEach(id -> new DataDirectory(config, id).deleteMirror());
+    ids.forEach(id -> new DataDirectory(config, id).deleteRollbackRecord());
     if (findPids(config.getProcessIds()).isEmpty()) {
       DurableFiles.deleteTree(Faults.getFile(config));
     }

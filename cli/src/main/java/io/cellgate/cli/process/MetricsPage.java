@@ -55,7 +55,7 @@ final class MetricsPage {
     addSample("cellgate_node_waiting_reads", node.waitingReadCount());
     addSample("cellgate_node_open_transactions", node.openTransactionCount());
     addSample("cellgate_node_locks", node.lockCount());
-    addSample("cellgate_node_frozen_cuts", node.frozenCuts().size());
+    addSample("cellgate_node_frozen_cuts", node.retainedSnapshots().size());
     addSample("cellgate_node_in_doubt_transactions", node.inDoubt().size());
     addSample(
         "cellgate_node_oldest_in_doubt_seconds",

@@ -35,7 +35,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs one copy of one shard on a real disk, clock and network. */
+/** Runs one replica of one shard on a real disk, clock and network. */
 public final class NodeProcess {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeProcess.class);
 
@@ -61,19 +61,19 @@ public final class NodeProcess {
     NodeProcess process = new NodeProcess(ProcessContext.open(config, id, "node"));
     new StartupSpace(process.context.directory().getPath()).reclaimOrFail(process.engineDirectory);
     for (int rebuildCount = 0; rebuildCount <= MAX_REBUILD_COUNT; rebuildCount++) {
-      process.runUntilDamaged();
+      process.runUntilCorrupted();
     }
     throw new CommandException(
         "the data in "
             + process.stateDirectory
-            + " was damaged again after "
+            + " was corrupted again after "
             + MAX_REBUILD_COUNT
             + " rebuilds; check the disk");
   }
 
-  /** Returns with the damaged log and engine set aside, so that the next run starts empty. */
-  private void runUntilDamaged() throws IOException, InterruptedException {
-    BlockingQueue<Throwable> damage = new LinkedBlockingQueue<>();
+  /** Returns with the corrupted log and engine set aside, so that the next run starts empty. */
+  private void runUntilCorrupted() throws IOException, InterruptedException {
+    BlockingQueue<Throwable> corruption = new LinkedBlockingQueue<>();
     EventLoops loops =
         new EventLoops(
             "node",
@@ -81,7 +81,7 @@ public final class NodeProcess {
             error -> {
               if (error instanceof LogCorruptedException
                   || error instanceof EngineCorruptedException) {
-                damage.add(error);
+                corruption.add(error);
               } else {
                 ProcessContext.haltProcess(error);
               }
@@ -93,20 +93,20 @@ public final class NodeProcess {
       engine =
           RocksEngine.open(
               engineDirectory, (long) context.config().getSettings().nodeCacheMebibytes() << 20);
-      cause = serveUntilDamaged(loops.getLoops().getFirst(), logDisk, engine, damage);
+      cause = serveUntilCorrupted(loops.getLoops().getFirst(), logDisk, engine, corruption);
     } catch (LogCorruptedException | EngineCorruptedException e) {
       cause = e;
     }
     // One rename, before anything is closed: a crash cannot leave a log without its engine.
-    Path damagedDirectory = stateDirectory.resolveSibling("damaged");
+    Path corruptedDirectory = stateDirectory.resolveSibling("damaged");
     LOGGER.error(
-        "Moving damaged data to {} and rebuilding this copy from its peers",
-        damagedDirectory,
+        "Moving corrupted data to {} and rebuilding this replica from its peers",
+        corruptedDirectory,
         cause);
     context.counters().getCounter("node_rebuilds_total").increment();
     DurableFiles.deleteTree(creationMarker);
-    DurableFiles.deleteTree(damagedDirectory);
-    Files.move(stateDirectory, damagedDirectory, StandardCopyOption.ATOMIC_MOVE);
+    DurableFiles.deleteTree(corruptedDirectory);
+    Files.move(stateDirectory, corruptedDirectory, StandardCopyOption.ATOMIC_MOVE);
     loops.close();
     if (engine != null) {
       engine.close();
@@ -114,19 +114,19 @@ public final class NodeProcess {
     DurableFiles.deleteTree(stateDirectory);
   }
 
-  private Throwable serveUntilDamaged(
-      NettyEventLoop loop, DelayedDisk logDisk, Engine engine, BlockingQueue<Throwable> damage)
+  private Throwable serveUntilCorrupted(
+      NettyEventLoop loop, DelayedDisk logDisk, Engine engine, BlockingQueue<Throwable> corruption)
       throws IOException, InterruptedException {
     Topology topology = context.config().getTopology();
     NodeSpec spec = context.process().toNodeSpec();
-    NettyNetwork network = new NettyNetwork(loop, context.membership());
+    NettyNetwork network = new NettyNetwork(loop, context.credentials());
     context.enablePacing(loop);
-    Disk mirror = new FileSystemDisk(context.directory().createMirrorDirectory());
+    Disk rollbackRecord = new FileSystemDisk(context.directory().createRollbackRecordDirectory());
 
     ReplicatedLog.Factory logFactory =
         RaftLog.createFactory(
             new ReplicationEnvironment(
-                topology, spec, loop, network, clock, logDisk, mirror, context.counters()),
+                topology, spec, loop, network, clock, logDisk, rollbackRecord, context.counters()),
             ReplicationOptions.DEFAULT,
             Files.exists(creationMarker));
     NodeLimits limits = NodeLimits.createDefault(Runtime.getRuntime().maxMemory());
@@ -150,7 +150,7 @@ public final class NodeProcess {
     Supervisor supervisor = new Supervisor(context, controller);
     supervisor.startListening(loop, network, Map.of());
     while (true) {
-      Throwable cause = damage.poll(1, SECONDS);
+      Throwable cause = corruption.poll(1, SECONDS);
       if (cause != null) {
         return cause;
       }

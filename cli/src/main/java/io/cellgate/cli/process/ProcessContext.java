@@ -8,7 +8,7 @@ import io.cellgate.cli.config.DataDirectory;
 import io.cellgate.cli.config.ProcessConfig;
 import io.cellgate.core.position.PositionClock;
 import io.cellgate.core.runtime.Counters;
-import io.cellgate.transport.netty.Membership;
+import io.cellgate.transport.netty.Credentials;
 import io.cellgate.transport.netty.NettyEventLoop;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
@@ -21,8 +21,8 @@ record ProcessContext(
     ClusterConfig config,
     ProcessConfig process,
     DataDirectory directory,
-    AddressBook addresses,
-    Membership membership,
+    PeerRegistry addresses,
+    Credentials credentials,
     Counters counters) {
   private static final Logger LOGGER = LoggerFactory.getLogger(ProcessContext.class);
 
@@ -43,13 +43,13 @@ record ProcessContext(
     Thread.setDefaultUncaughtExceptionHandler((_, error) -> haltProcess(error));
     DataDirectory directory = new DataDirectory(config, id);
     directory.acquire();
-    AddressBook addresses = new AddressBook(config, directory);
+    PeerRegistry addresses = new PeerRegistry(config, directory);
     return new ProcessContext(
         config,
         process,
         directory,
         addresses,
-        config.createMembership(id, addresses.getPeers()),
+        config.createCredentials(id, addresses.getPeers()),
         new Counters());
   }
 

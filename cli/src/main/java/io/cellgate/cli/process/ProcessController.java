@@ -9,7 +9,7 @@ import io.cellgate.cli.config.DurableFiles;
 import io.cellgate.cli.config.Faults;
 import io.cellgate.cli.config.Placement;
 import io.cellgate.node.ShardNode;
-import io.cellgate.transport.netty.Membership;
+import io.cellgate.transport.netty.Credentials;
 import io.cellgate.transport.netty.NettyEventLoop;
 import io.cellgate.transport.netty.NettyNetwork;
 import io.cellgate.transport.netty.Peer;
@@ -73,7 +73,7 @@ final class ProcessController {
 
   AdminReply executeRequest(String peerId, AdminRequest request) {
     if (!(request instanceof AdminRequest.GetStatus)) {
-      if (!peerId.equals(Membership.OPERATOR_ID)) {
+      if (!peerId.equals(Credentials.OPERATOR_ID)) {
         throw new CommandException("only the operator may change a process");
       }
       LOGGER.info("Executing the operator's request {}", request);
@@ -83,9 +83,9 @@ final class ProcessController {
       case AdminRequest.SetFaults(Faults faults) -> applyFaults(faults);
       case AdminRequest.SetDraining(boolean newDraining) -> setDraining(newDraining);
       case AdminRequest.SetAddress(Peer peer) -> replacePeer(peer);
-      case AdminRequest.TransferPrimary(int copyIndex) -> {
-        Objects.checkIndex(copyIndex, Placement.COPY_COUNT);
-        executeOnNode(node -> node.transferPrimary(copyIndex));
+      case AdminRequest.TransferPrimary(int replicaIndex) -> {
+        Objects.checkIndex(replicaIndex, Placement.REPLICA_COUNT);
+        executeOnNode(node -> node.transferPrimary(replicaIndex));
       }
       case AdminRequest.AcceptDataLoss _ -> executeOnNode(ShardNode::acceptDataLoss);
     }
@@ -108,7 +108,7 @@ final class ProcessController {
       throw new CommandException("allow_faults is false in this process's topology file");
     }
     faultsInFile = Faults.read(context.config());
-    context.membership().links().setPartitionedSites(faults.partitionedSites());
+    context.credentials().links().setPartitionedSites(faults.partitionedSites());
     long lagNanos = faults.lagNanosById().getOrDefault(context.process().id(), 0L);
     loop.execute(() -> server.setLag(lagNanos));
     if (server instanceof NodeServer node) {

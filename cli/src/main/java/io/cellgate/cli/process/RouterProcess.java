@@ -36,7 +36,7 @@ public final class RouterProcess {
     ProcessContext context = ProcessContext.open(config, id, "router");
     NettyEventLoop controlLoop =
         new EventLoops("control", 1, ProcessContext::haltProcess).getLoops().getFirst();
-    NettyNetwork controlNetwork = new NettyNetwork(controlLoop, context.membership());
+    NettyNetwork controlNetwork = new NettyNetwork(controlLoop, context.credentials());
     ClusterMonitor monitor =
         controlLoop.callAndWait(() ->
             new ClusterMonitor(
@@ -60,7 +60,7 @@ public final class RouterProcess {
     ResultStore results = new ResultStore(config.getTopology().getShardCount(), cacheBytes);
     List<SqlLoop> sqlLoops = new ArrayList<>();
     for (NettyEventLoop loop : loops.getLoops()) {
-      NettyNetwork network = new NettyNetwork(loop, context.membership());
+      NettyNetwork network = new NettyNetwork(loop, context.credentials());
       networks.put(loop, network);
       context.enablePacing(loop);
       sqlLoops.add(
@@ -73,7 +73,7 @@ public final class RouterProcess {
             new ProcessController(context, controlLoop, new RouterServer(monitor), networks));
     startSqlServer(context, loops, sqlLoops);
     StatusPage statusPage =
-        new StatusPage(new ClusterAdmin(config, context.membership())::getStatus);
+        new StatusPage(new ClusterAdmin(config, context.credentials())::getStatus);
     supervisor.startListening(controlLoop, controlNetwork, statusPage.getPages());
     while (true) {
       Thread.sleep(Duration.ofSeconds(1));

@@ -18,13 +18,13 @@ record RouterServer(ClusterMonitor monitor) implements Server {
     // One lost shard must not make every router unready; an isolated router can read none.
     boolean canServe = hasCut && status.shards().stream().anyMatch(RouterServer::isReadable);
     return new ServerStatus(
-        canServe ? "" : "it reaches no readable copy",
+        canServe ? "" : "it reaches no readable replica",
         null,
         new ServerStatus.Router(
             status.siteCut(),
             hasCut ? Math.max(0, status.siteCutAgeNanos()) : -1,
             unavailableCount,
-            status.avoidedCopyIds()));
+            status.avoidedReplicaIds()));
   }
 
   @Override

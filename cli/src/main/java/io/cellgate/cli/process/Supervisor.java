@@ -71,7 +71,7 @@ final class Supervisor {
     controller.reloadFaults();
     if (owner != null && !owner.isAlive()) {
       LOGGER.info("Stopping, because the process that owns this temporary cluster has exited");
-      context.directory().deleteMirror();
+      context.directory().deleteRollbackRecord();
       Runtime.getRuntime().halt(0);
     }
   }

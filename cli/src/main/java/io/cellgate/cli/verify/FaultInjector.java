@@ -54,10 +54,10 @@ final class FaultInjector {
       case KILL_PRIMARIES -> killProcesses(drawSubset(primaryIds, random));
       case PAUSE_PRIMARIES -> pauseProcesses(drawSubset(primaryIds, random));
       case MOVE_PRIMARIES -> movePrimaries(primaryIds, random);
-      case CRASH_NODES -> restartProcesses(drawCopies(random), _ -> {});
-      case LAG_NODES -> lagProcesses(random.nextBoolean() ? nodeIds : drawCopies(random), random);
+      case CRASH_NODES -> restartProcesses(drawReplicas(random), _ -> {});
+      case LAG_NODES -> lagProcesses(random.nextBoolean() ? nodeIds : drawReplicas(random), random);
       case LAG_ROUTER -> lagProcesses(routerIds, random);
-      case DAMAGE_FILE -> damageFile(drawElement(nodeIds, random), random);
+      case CORRUPT_FILE -> corruptFile(drawElement(nodeIds, random), random);
       case KILL_ROUTER -> killProcesses(routerIds);
       case PAUSE_ROUTER -> pauseProcesses(routerIds);
       case KILL_SITE -> killProcesses(siteIds);
@@ -72,7 +72,7 @@ final class FaultInjector {
       case PAUSE_CLUSTER -> pauseProcesses(config.getProcessIds());
       case REBOOT_CLUSTER -> {
         String description = killProcesses(config.getProcessIds());
-        config.getProcessIds().forEach(this::deleteMirror);
+        config.getProcessIds().forEach(this::deleteRollbackRecord);
         yield description;
       }
     };
@@ -142,8 +142,8 @@ final class FaultInjector {
 
   private String movePrimaries(List<String> primaryIds, RandomGenerator random) {
     for (String id : primaryIds) {
-      int copyCount = config.getCopyIds(config.getNode(id).shard()).size();
-      AdminRequest request = new AdminRequest.TransferPrimary(random.nextInt(copyCount));
+      int replicaCount = config.getReplicaIds(config.getNode(id).shard()).size();
+      AdminRequest request = new AdminRequest.TransferPrimary(random.nextInt(replicaCount));
       if (isResponsive(id)) {
         admin.sendRequest(List.of(id), request);
       }
@@ -151,12 +151,12 @@ final class FaultInjector {
     return describeProcesses(primaryIds);
   }
 
-  /** Damages only the log: a table file is checked when it is read, which can be much later. */
-  private String damageFile(String id, RandomGenerator random) {
+  /** Corrupts only the log: a table file is checked when it is read, which can be much later. */
+  private String corruptFile(String id, RandomGenerator random) {
     return restartProcesses(
         List.of(id),
         _ ->
-            NodeDisks.damageFile(
+            NodeDisks.corruptFile(
                 drawElement(disks.listLogSegments(id), random), random.nextDouble()));
   }
 
@@ -174,19 +174,20 @@ final class FaultInjector {
 
   private String replaceDisks(List<String> ids, Consumer<String> replace, RandomGenerator random) {
     return random.nextBoolean()
-        ? restartProcesses(ids, replace.andThen(this::deleteMirror)) + " after a reboot"
+        ? restartProcesses(ids, replace.andThen(this::deleteRollbackRecord)) + " after a reboot"
         : restartProcesses(ids, replace);
   }
 
-  private void deleteMirror(String id) {
-    new DataDirectory(config, id).deleteMirror();
+  private void deleteRollbackRecord(String id) {
+    new DataDirectory(config, id).deleteRollbackRecord();
   }
 
-  /** Returns one or two copies of every shard. */
-  private List<String> drawCopies(RandomGenerator random) {
+  /** Returns one or two replicas of every shard. */
+  private List<String> drawReplicas(RandomGenerator random) {
     return IntStream.range(0, config.getTopology().getShardCount())
-        .mapToObj(config::getCopyIds)
-        .flatMap(copyIds -> Stream.of(drawElement(copyIds, random), drawElement(copyIds, random)))
+        .mapToObj(config::getReplicaIds)
+        .flatMap(replicaIds ->
+            Stream.of(drawElement(replicaIds, random), drawElement(replicaIds, random)))
         .distinct()
         .toList();
   }

@@ -7,13 +7,13 @@ public enum FaultKind {
   KILL_PRIMARIES(Scope.NODES),
   PAUSE_PRIMARIES(Scope.NODES),
   MOVE_PRIMARIES(Scope.NODES),
-  /** Up to two copies of every shard, restarted at once. */
+  /** Up to two replicas of every shard, restarted at once. */
   CRASH_NODES(Scope.NODES),
   LAG_NODES(Scope.NODES),
   /** Delays the router's RESOLVE messages, so that participants must recover. */
   LAG_ROUTER(Scope.NODES),
   /** A log segment or a table file of one node. */
-  DAMAGE_FILE(Scope.NODES),
+  CORRUPT_FILE(Scope.NODES),
   KILL_ROUTER(Scope.SITE),
   PAUSE_ROUTER(Scope.SITE),
   KILL_SITE(Scope.SITE),
@@ -25,7 +25,7 @@ public enum FaultKind {
   RESTORE_SITE(Scope.NODES),
   KILL_CLUSTER(Scope.CLUSTER),
   PAUSE_CLUSTER(Scope.CLUSTER),
-  /** Also clears shared memory, so that no copy can prove alone that its disk is current. */
+  /** Also clears shared memory, so that no replica can prove alone that its disk is current. */
   REBOOT_CLUSTER(Scope.CLUSTER);
 
   /** Whose clients have no promise of service during the fault: none, one site's, or all. */
@@ -46,7 +46,7 @@ public enum FaultKind {
   }
 
   boolean losesDisks() {
-    return this == DAMAGE_FILE || this == WIPE_SITE || this == RESTORE_SITE;
+    return this == CORRUPT_FILE || this == WIPE_SITE || this == RESTORE_SITE;
   }
 
   @Override

@@ -13,9 +13,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Copies, restores and damages the data directories of a local cluster's nodes. */
+/** Copies, restores and corrupts the data directories of a local cluster's nodes. */
 public final class NodeDisks {
-  private static final int DAMAGED_BYTE_COUNT = 16;
+  private static final int CORRUPTED_BYTE_COUNT = 16;
 
   private final ClusterConfig config;
 
@@ -36,11 +36,11 @@ public final class NodeDisks {
   }
 
   /** Inverts some bytes of {@code file}, at {@code fraction} of its length. */
-  public static void damageFile(Path file, double fraction) {
+  public static void corruptFile(Path file, double fraction) {
     try (RandomAccessFile content = new RandomAccessFile(file.toFile(), "rw")) {
       long start = (long) (content.length() * fraction);
       for (long offset = start;
-          offset < Math.min(start + DAMAGED_BYTE_COUNT, content.length());
+          offset < Math.min(start + CORRUPTED_BYTE_COUNT, content.length());
           offset++) {
         content.seek(offset);
         int value = content.read();

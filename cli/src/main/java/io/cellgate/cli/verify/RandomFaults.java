@@ -18,8 +18,9 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Injects seeded random faults, one or two at a time, for the duration of a run. All copies must be
- * verified before the next fault, so at most two copies of a shard ever have old or empty disks.
+ * Injects seeded random faults, one or two at a time, for the duration of a run. All replicas must
+ * be verified before the next fault, so at most two replicas of a shard ever have old or empty
+ * disks.
  */
 public final class RandomFaults implements Recording.Activity {
   private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.transport.Connection;
 import io.cellgate.transport.Service;
+import io.cellgate.transport.netty.Credentials;
 import io.cellgate.transport.netty.EventLoops;
 import io.cellgate.transport.netty.InjectedLinks;
-import io.cellgate.transport.netty.Membership;
 import io.cellgate.transport.netty.NettyEventLoop;
 import io.cellgate.transport.netty.NettyNetwork;
 import io.cellgate.transport.netty.Peer;
@@ -68,17 +68,17 @@ class MutualTlsTest {
 
   @Test
   void acceptsOperatorCertificate() throws Exception {
-    assertThat(connectAsOperator(secrets.loadPeerTls(Membership.OPERATOR_ID)))
+    assertThat(connectAsOperator(secrets.loadPeerTls(Credentials.OPERATOR_ID)))
         .isEqualTo("accepted operator");
   }
 
   @Test
   void acceptsKeyInTraditionalFormat() throws Exception {
-    Path keyFile = secrets.getKeyFile(Membership.OPERATOR_ID);
+    Path keyFile = secrets.getKeyFile(Credentials.OPERATOR_ID);
     PrivateKeyInfo key = CertificateIssuer.readPem(keyFile, PrivateKeyInfo.class);
     X509CertificateHolder certificate =
         CertificateIssuer.readPem(
-            secrets.getCertificateFile(Membership.OPERATOR_ID), X509CertificateHolder.class);
+            secrets.getCertificateFile(Credentials.OPERATOR_ID), X509CertificateHolder.class);
     ECPrivateKey traditionalKey =
         new ECPrivateKey(
             256,
@@ -88,7 +88,7 @@ class MutualTlsTest {
     try (PemWriter writer = new PemWriter(Files.newBufferedWriter(keyFile))) {
       writer.writeObject(new PemObject("EC PRIVATE KEY", traditionalKey.getEncoded()));
     }
-    assertThat(connectAsOperator(secrets.loadPeerTls(Membership.OPERATOR_ID)))
+    assertThat(connectAsOperator(secrets.loadPeerTls(Credentials.OPERATOR_ID)))
         .isEqualTo("accepted operator");
   }
 
@@ -119,8 +119,8 @@ class MutualTlsTest {
     PeerTls tls =
         PeerTls.load(
             secrets.getCertificateFile(Secrets.AUTHORITY_NAME),
-            other.getCertificateFile(Membership.OPERATOR_ID),
-            other.getKeyFile(Membership.OPERATOR_ID));
+            other.getCertificateFile(Credentials.OPERATOR_ID),
+            other.getKeyFile(Credentials.OPERATOR_ID));
     assertThat(connectAsOperator(tls)).isEqualTo("refused");
   }
 
@@ -129,7 +129,8 @@ class MutualTlsTest {
     NettyNetwork impostor = createNetwork(SERVER_ID, secrets.loadPeerTls("b1.example"));
     impostor.listen(Service.ADMIN, _ -> createHandler(() -> {}));
     port = impostor.bind(new InetSocketAddress(InetAddress.ofLiteral(HOST), 0));
-    assertThat(connectAsOperator(secrets.loadPeerTls(Membership.OPERATOR_ID))).isEqualTo("refused");
+    assertThat(connectAsOperator(secrets.loadPeerTls(Credentials.OPERATOR_ID)))
+        .isEqualTo("refused");
   }
 
   private Secrets issueCertificates(String name) {
@@ -140,7 +141,7 @@ class MutualTlsTest {
   }
 
   private String connectAsOperator(PeerTls tls) throws InterruptedException {
-    NettyNetwork client = createNetwork(Membership.OPERATOR_ID, tls);
+    NettyNetwork client = createNetwork(Credentials.OPERATOR_ID, tls);
     loop.execute(
         () -> client.connect(SERVER_ID, Service.ADMIN, createHandler(() -> events.add("refused"))));
     return events.take();
@@ -149,7 +150,7 @@ class MutualTlsTest {
   private NettyNetwork createNetwork(String id, PeerTls tls) {
     return new NettyNetwork(
         loop,
-        new Membership(
+        new Credentials(
             1,
             id,
             Map.of(SERVER_ID, new Peer(SERVER_ID, "a", HOST, port, 0, 0)),

@@ -22,12 +22,12 @@ class PlacementTest {
   private final ClusterConfig config = TestConfigs.createConfig(Path.of("unused"), 24);
 
   @Test
-  void spreadsCopiesAndPrimariesEvenly() {
+  void spreadsReplicasAndPrimariesEvenly() {
     assertThat(countBy(config.getNodes().stream().map(ProcessConfig::host)).values())
         .containsOnly(20L);
-    assertThat(countBy(streamShards().map(copies -> copies.getFirst().site())).values())
+    assertThat(countBy(streamShards().map(replicas -> replicas.getFirst().site())).values())
         .containsOnly(8L);
-    assertThat(countBy(streamShards().map(copies -> copies.getFirst().host()))).hasSize(6);
+    assertThat(countBy(streamShards().map(replicas -> replicas.getFirst().host()))).hasSize(6);
   }
 
   @ParameterizedTest
@@ -35,15 +35,15 @@ class PlacementTest {
   void spreadsPrimariesOverAnyHostCount(int hostsPerSite) {
     ClusterConfig large = TestConfigs.createConfig(Path.of("unused"), 256, hostsPerSite, Map.of());
     List<List<NodeSpec>> shards =
-        IntStream.range(0, 256).mapToObj(large.getTopology()::getCopies).toList();
-    assertThat(countBy(shards.stream().map(copies -> copies.getFirst().host())).values())
+        IntStream.range(0, 256).mapToObj(large.getTopology()::getReplicas).toList();
+    assertThat(countBy(shards.stream().map(replicas -> replicas.getFirst().host())).values())
         .hasSize(3 * hostsPerSite)
         .allSatisfy(count -> assertThat(count).isCloseTo(256L / 3 / hostsPerSite, within(1L)));
     assertThat(countBy(large.getNodes().stream().map(ProcessConfig::host)).values())
         .allSatisfy(count -> assertThat(count).isCloseTo(1280L / 3 / hostsPerSite, within(2L)));
     assertThat(shards)
         .allSatisfy(
-            copies -> assertThat(copies).extracting(NodeSpec::host).doesNotHaveDuplicates());
+            replicas -> assertThat(replicas).extracting(NodeSpec::host).doesNotHaveDuplicates());
   }
 
   @Test
@@ -60,22 +60,22 @@ class PlacementTest {
   }
 
   @Test
-  void prefersTwoCopySitesAndSplitsPrimariesOfLostSite() {
+  void prefersTwoReplicaSitesAndSplitsPrimariesOfLostSite() {
     streamShards()
-        .forEach(copies ->
-            assertThat(copies)
-                .filteredOn(copy -> copy.site().equals(copies.getLast().site()))
+        .forEach(replicas ->
+            assertThat(replicas)
+                .filteredOn(replica -> replica.site().equals(replicas.getLast().site()))
                 .hasSize(1));
     assertThat(
             countBy(
                 streamShards()
-                    .filter(copies -> copies.getFirst().site().equals("a"))
-                    .map(copies -> copies.get(1).site())))
+                    .filter(replicas -> replicas.getFirst().site().equals("a"))
+                    .map(replicas -> replicas.get(1).site())))
         .isEqualTo(Map.of("b", 4L, "c", 4L));
   }
 
   @Test
-  void copyOrderDoesNotDependOnFileOrder() {
+  void replicaOrderDoesNotDependOnFileOrder() {
     List<ProcessConfig> shuffled = new ArrayList<>(config.getProcesses());
     Collections.shuffle(shuffled, new Random(1));
     ClusterConfig other = new ClusterConfig(config.getFile(), config.getSettings(), shuffled);
@@ -84,7 +84,7 @@ class PlacementTest {
   }
 
   private Stream<List<NodeSpec>> streamShards() {
-    return IntStream.range(0, 24).mapToObj(config.getTopology()::getCopies);
+    return IntStream.range(0, 24).mapToObj(config.getTopology()::getReplicas);
   }
 
   private static Map<String, Long> countBy(Stream<String> values) {

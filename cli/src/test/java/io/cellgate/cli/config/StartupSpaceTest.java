@@ -21,7 +21,7 @@ class StartupSpaceTest {
   @TempDir Path directory;
 
   @BeforeEach
-  void createEngineWithFrozenCut() {
+  void createEngineWithRetainedSnapshot() {
     try (Engine engine = RocksEngine.open(directory, CACHE_BYTES)) {
       engine.tryWrite(List.of(new Write(KEY, KEY)), List.of());
       engine.createCheckpoint().complete(KEY);
@@ -29,13 +29,13 @@ class StartupSpaceTest {
   }
 
   @Test
-  void keepsFrozenCutsIfThereIsSpace() {
+  void keepsRetainedSnapshotsIfThereIsSpace() {
     new StartupSpace(directory, () -> Long.MAX_VALUE).reclaimOrFail(directory);
     assertDataAndCheckpointCount(1);
   }
 
   @Test
-  void deletesFrozenCutsThatFillTheDisk() {
+  void deletesRetainedSnapshotsThatFillTheDisk() {
     new StartupSpace(
             directory, () -> Files.exists(directory.resolve("checkpoints")) ? 0 : Long.MAX_VALUE)
         .reclaimOrFail(directory);

@@ -66,8 +66,8 @@ class TopologyFileTest {
           "host":"a1.example"   | "host":"b1.example" | host b1.example is in both site
           "id":"router-a-0"     | "id":"../a"         | routers[0].id is invalid
           "id":"router-a-0"     | "id":"router-a-1"   | id 'router-a-1' is reserved or used twice
-          "shard":0             | "shard":1           | nodes has 4 copies of shard 0
-          "site":"c","shard":0,"host":"c1 | "site":"a","shard":0,"host":"a3 | 5 copies of shard 0, by site {a=3, b=2}
+          "shard":0             | "shard":1           | nodes has 4 replicas of shard 0
+          "site":"c","shard":0,"host":"c1 | "site":"a","shard":0,"host":"a3 | 5 replicas of shard 0, by site {a=3, b=2}
           "site":"c","shard":0,"host":"c1 | "site":"d","shard":0,"host":"d1 | exactly 3 sites
           """)
   void errorNamesTheField(String original, String replacement, String expectedMessage)

@@ -231,10 +231,13 @@ class ExportFaultIT {
     }
   }
 
-  /** Returns the site of each copy of shard 0 that holds this export's cut durably, by copy id. */
+  /**
+   * Returns the site of each replica of shard 0 that holds this export's cut durably, by replica
+   * id.
+   */
   private Map<String, String> findHolderSites() {
     try (NodeClient client = ClusterExports.connectToNodes(cluster.getConfig())) {
-      return client.listFrozenCuts().entrySet().stream()
+      return client.listRetainedSnapshots().entrySet().stream()
           .filter(entry -> entry.getKey().shard() == 0)
           .filter(entry ->
               entry.getValue().cuts().stream()

@@ -25,7 +25,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 
 /**
- * A cluster of real processes in a temporary directory. Closing it stops the processes, copies
+ * A cluster of real processes in a temporary directory. Closing it stops the processes, replicas
  * their logs to target/cluster-logs and deletes the data. They also stop if this JVM is killed.
  */
 public final class TestCluster implements AutoCloseable {

@@ -125,7 +125,7 @@ class LocalClusterIT {
 
   @ParameterizedTest
   @CsvSource({"engine, MANIFEST.*", "log, .*"})
-  void damagedDataIsSetAsideAndRebuilt(String part, String filePattern) throws Exception {
+  void corruptedDataIsSetAsideAndRebuilt(String part, String filePattern) throws Exception {
     cluster.kill("shard-0-b-0");
     Path directory = cluster.getDataDirectory().resolve("shard-0-b-0");
     try (Stream<Path> files =
@@ -174,7 +174,7 @@ class LocalClusterIT {
         .noneMatch(node -> node.site().equals("a") && node.role() == ClusterStatus.Role.PRIMARY);
     assertThat(fetchPage("router-a-0", "ready").body()).isEqualTo("drained\n");
     assertThat(cluster.runCommand("cluster", "drain", "--site", "c").requireFailure())
-        .contains("with 2 copies in service");
+        .contains("with 2 replicas in service");
     assertThat(
             cluster.runCommand("cluster", "move-primary", "--id", "shard-0-a-1").requireFailure())
         .contains("it is drained");
@@ -202,7 +202,7 @@ class LocalClusterIT {
   @Test
   void clusterProcessCannotSendOperatorRequests() {
     ClusterConfig config = cluster.getConfig();
-    try (ClusterAdmin admin = new ClusterAdmin(config, config.createMembership("router-a-0"))) {
+    try (ClusterAdmin admin = new ClusterAdmin(config, config.createCredentials("router-a-0"))) {
       assertThat(admin.sendRequest(List.of("shard-0-a-0"), new AdminRequest.AcceptDataLoss()))
           .containsValue("only the operator may change a process");
     }

@@ -57,7 +57,7 @@ class StatusPageIT {
   }
 
   @Test
-  void showsAllShardsOnOneScreenAndReportsSilentRouter() throws Exception {
+  void showsAllShardsOnOneScreenAndReportsUnresponsiveRouter() throws Exception {
     ClusterStatus status = createStatus(TestConfigs.createConfig(Path.of("unused"), 256));
     AtomicBoolean failing = new AtomicBoolean();
     StatusPage page =
@@ -92,7 +92,7 @@ class StatusPageIT {
     Files.write(Path.of("target", "status-page.png"), browser.getScreenshotAs(OutputType.BYTES));
 
     Waiting.waitUntil(
-        "a selected shard's copies are shown",
+        "a selected shard's replicas are shown",
         () -> {
           browser.findElement(By.id("shard-7")).click();
           return getText("copies").contains("shard-7-a-0");

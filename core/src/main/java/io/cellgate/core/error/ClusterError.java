@@ -17,8 +17,8 @@ public enum ClusterError implements ErrorCode {
   NO_PRIMARY(9003, "40001"),
   OUTCOME_UNKNOWN(9004, "40003"),
   INVALID_TOKEN(9005, "HY000"),
-  /** A frozen cut expired, was released or exceeds its disk budget. */
-  FROZEN_CUT_UNAVAILABLE(9006, "HY000");
+  /** A retained snapshot expired, was released or exceeds its disk budget. */
+  SNAPSHOT_UNAVAILABLE(9006, "HY000");
 
   private final int code;
   private final String sqlState;

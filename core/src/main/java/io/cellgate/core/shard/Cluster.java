@@ -17,7 +17,7 @@ public interface Cluster {
    */
   ShardSession openCut(long minPosition, long maxStalenessNanos);
 
-  /** Like {@link #openCut}, but freezes the cut on every shard, so that it lasts until closed. */
+  /** Like {@link #openCut}, but retains the cut on every shard, so that it lasts until closed. */
   void openLongSnapshot(long minPosition, long maxStalenessNanos, Callback<ShardSession> callback);
 
   /** Begins a transaction whose snapshot is at or above {@code minPosition}. Sends nothing yet. */
@@ -31,13 +31,15 @@ public interface Cluster {
    */
   void getLogIndexes(long position, Callback<List<Long>> callback);
 
-  /** Returns the id of the copy that a request to {@code shard} would use now, or null if none. */
-  @Nullable String findCopyId(int shard, boolean primary);
+  /**
+   * Returns the id of the replica that a request to {@code shard} would use now, or null if none.
+   */
+  @Nullable String findReplicaId(int shard, boolean primary);
 
   /**
-   * Returns whether a site is down, or within the last minute a site has returned or a copy in this
-   * site has stopped or started. Reads should then wait for a backlog to drain instead of being
-   * refused.
+   * Returns whether a site is down, or within the last minute a site has returned or a replica in
+   * this site has stopped or started. Reads should then wait for a backlog to drain instead of
+   * being refused.
    */
   boolean isRecovering();
 }

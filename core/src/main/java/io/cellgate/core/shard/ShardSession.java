@@ -33,9 +33,9 @@ public interface ShardSession {
   /** Makes the first batch fail with {@code error} wherever the router's cache cannot answer it. */
   default void restrictToCache(DatabaseException error) {}
 
-  /** Learns which copy served a read, and at which position. */
+  /** Learns which replica served a read, and at which position. */
   @FunctionalInterface
   interface ReadListener {
-    void onRead(int shard, String copyId, long position);
+    void onRead(int shard, String replicaId, long position);
   }
 }

@@ -1,4 +1,4 @@
 package io.cellgate.core.topology;
 
-/** One copy of one shard. Other cluster processes connect to {@code host:port}. */
+/** One replica of one shard. Other cluster processes connect to {@code host:port}. */
 public record NodeSpec(String id, String site, int shard, String host, int port) {}

@@ -15,7 +15,7 @@ public final class Topology {
   private final List<NodeSpec> nodes;
   private final List<RouterSpec> routers;
   private final List<String> sites;
-  private final Map<Integer, List<NodeSpec>> copiesByShard;
+  private final Map<Integer, List<NodeSpec>> replicasByShard;
 
   /**
    * Creates a topology whose shards are numbered from 0.
@@ -29,7 +29,7 @@ public final class Topology {
     this.nodes = List.copyOf(nodes);
     this.routers = List.copyOf(routers);
     this.sites = nodes.stream().map(NodeSpec::site).distinct().sorted().toList();
-    this.copiesByShard =
+    this.replicasByShard =
         nodes.stream()
             .collect(Collectors.groupingBy(NodeSpec::shard, Collectors.toUnmodifiableList()));
   }
@@ -43,7 +43,7 @@ public final class Topology {
   }
 
   public int getShardCount() {
-    return copiesByShard.size();
+    return replicasByShard.size();
   }
 
   public List<NodeSpec> getNodes() {
@@ -54,9 +54,9 @@ public final class Topology {
     return routers;
   }
 
-  /** Returns the copies of {@code shard} in order of preference as its primary. */
-  public List<NodeSpec> getCopies(int shard) {
-    return requireNonNull(copiesByShard.get(shard), "shard");
+  /** Returns the replicas of {@code shard} in order of preference as its primary. */
+  public List<NodeSpec> getReplicas(int shard) {
+    return requireNonNull(replicasByShard.get(shard), "shard");
   }
 
   /** Returns the routers of {@code site} that collect and republish its nodes' reports. */

@@ -2,7 +2,9 @@ package io.cellgate.export.cut;
 
 import io.cellgate.export.ExportException;
 
-/** No copy of some shard holds the frozen cut any more, so the export cannot be resumed. */
+/**
+ * No replica of some shard holds the retained snapshot any more, so the export cannot be resumed.
+ */
 public final class CutLostException extends ExportException {
   private static final long serialVersionUID = 1L;
 

@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.cellgate.core.position.PositionClock;
 import io.cellgate.core.topology.NodeSpec;
 import io.cellgate.core.topology.Topology;
+import io.cellgate.transport.netty.Credentials;
 import io.cellgate.transport.netty.EventLoops;
-import io.cellgate.transport.netty.Membership;
 import io.cellgate.transport.netty.NettyEventLoop;
 import io.cellgate.transport.netty.NettyNetwork;
 import io.cellgate.transport.protocol.NodeLink;
@@ -30,10 +30,10 @@ public final class NodeClient implements AutoCloseable {
   private final Map<String, NodeLink> links = new HashMap<>();
   private volatile @Nullable Throwable failure;
 
-  public NodeClient(Topology topology, Membership membership) {
+  public NodeClient(Topology topology, Credentials credentials) {
     this.topology = topology;
     this.clock = new PositionClock(System::nanoTime, topology.getInitialPosition());
-    NettyNetwork network = new NettyNetwork(loop, membership);
+    NettyNetwork network = new NettyNetwork(loop, credentials);
     for (NodeSpec node : topology.getNodes()) {
       links.put(node.id(), new NodeLink(node.id(), loop, network, clock, _ -> {}));
     }
@@ -43,26 +43,26 @@ public final class NodeClient implements AutoCloseable {
     return topology;
   }
 
-  /** Returns the frozen cuts and the role of each node that answers, in topology order. */
-  public Map<NodeSpec, Reply.FrozenList> listFrozenCuts() {
-    Map<NodeSpec, Reply.FrozenList> lists = new LinkedHashMap<>();
-    callAll(topology.getNodes(), new Request.ListFrozen())
+  /** Returns the retained snapshots and the role of each node that answers, in topology order. */
+  public Map<NodeSpec, Reply.SnapshotList> listRetainedSnapshots() {
+    Map<NodeSpec, Reply.SnapshotList> lists = new LinkedHashMap<>();
+    callAll(topology.getNodes(), new Request.ListSnapshots())
         .forEach((node, reply) -> {
-          if (reply instanceof Reply.FrozenList list) {
+          if (reply instanceof Reply.SnapshotList list) {
             lists.put(node, list);
           }
         });
     return lists;
   }
 
-  /** Releases {@code frozenId} on all nodes that are reachable, and waits for them. */
-  public void releaseCut(long frozenId) {
-    callAll(topology.getNodes(), new Request.RenewFrozen(frozenId, 0, true));
+  /** Releases {@code snapshotId} on all nodes that are reachable, and waits for them. */
+  public void releaseCut(long snapshotId) {
+    callAll(topology.getNodes(), new Request.RenewSnapshot(snapshotId, 0, true));
   }
 
-  /** Restarts the lease of {@code frozenId} on whichever nodes hold it now, without waiting. */
-  public void renewLease(long frozenId, Duration lease) {
-    Request request = new Request.RenewFrozen(frozenId, lease.toNanos(), true);
+  /** Restarts the lease of {@code snapshotId} on whichever nodes hold it now, without waiting. */
+  public void renewLease(long snapshotId, Duration lease) {
+    Request request = new Request.RenewSnapshot(snapshotId, lease.toNanos(), true);
     loop.execute(() -> topology.getNodes().forEach(node -> getLink(node).send(request)));
   }
 
@@ -79,7 +79,7 @@ public final class NodeClient implements AutoCloseable {
     return replies;
   }
 
-  /** The reply is {@link Reply.Unavailable} if the node is silent or takes over a minute. */
+  /** The reply is {@link Reply.Unavailable} if the node is unresponsive or takes over a minute. */
   CompletableFuture<Reply> call(NodeSpec node, Request request) {
     CompletableFuture<Reply> reply = new CompletableFuture<>();
     Throwable cause = failure;

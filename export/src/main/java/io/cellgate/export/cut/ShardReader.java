@@ -31,32 +31,32 @@ public final class ShardReader {
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
   /** A page that has yielded for this long is read anyway, so that the export always advances. */
-  private static final long MAX_YIELD_NANOS = SECONDS.toNanos(1);
+  private static final long MAX_DEFERRAL_NANOS = SECONDS.toNanos(1);
 
   /**
    * How to choose among the holders.
    *
    * @param site whose holder is tried first, or null for any
-   * @param yields whether busy replicas may refuse pages
+   * @param lowPriority whether busy replicas may refuse pages
    * @param timeout how long a page may take while no holder serves it
    */
-  public record Policy(@Nullable String site, boolean yields, Duration timeout) {}
+  public record Policy(@Nullable String site, boolean lowPriority, Duration timeout) {}
 
   private final NodeClient client;
-  private final long frozenId;
+  private final long snapshotId;
   private final int shard;
   private final Policy policy;
-  private final List<NodeSpec> copies;
-  private volatile int copyIndex;
+  private final List<NodeSpec> replicas;
+  private volatile int replicaIndex;
 
   public ShardReader(NodeClient client, DurableCut cut, int shard, Policy policy) {
     this.client = client;
-    this.frozenId = cut.frozenId();
+    this.snapshotId = cut.snapshotId();
     this.shard = shard;
     this.policy = policy;
-    this.copies = cut.rankCopies(client.getTopology(), shard);
-    int localIndex = copies.stream().map(NodeSpec::site).toList().indexOf(policy.site());
-    this.copyIndex = Math.max(localIndex, 0);
+    this.replicas = cut.rankReplicas(client.getTopology(), shard);
+    int localIndex = replicas.stream().map(NodeSpec::site).toList().indexOf(policy.site());
+    this.replicaIndex = Math.max(localIndex, 0);
   }
 
   /** A page that was requested. The node produces it while the caller does other work. */
@@ -66,23 +66,23 @@ public final class ShardReader {
 
     private PendingPage(ShardRequest work) {
       this.work = work;
-      this.firstReply = sendRequest(work, policy.yields());
+      this.firstReply = sendRequest(work, policy.lowPriority());
     }
 
-    /** Waits for the page, and tries all copies in turn if the first one fails. */
+    /** Waits for the page, and tries all replicas in turn if the first one fails. */
     public Page getPage() throws InterruptedException {
       long startNanoTime = System.nanoTime();
       Map<String, Reply> failures = new TreeMap<>();
       Reply reply = firstReply.join();
       for (int attemptCount = 1; !(reply instanceof Reply.Rows); attemptCount++) {
-        failures.put(copies.get(copyIndex).id(), reply);
+        failures.put(replicas.get(replicaIndex).id(), reply);
         long elapsedNanos = System.nanoTime() - startNanoTime;
         requireRetryable(reply, failures, elapsedNanos);
-        copyIndex = (copyIndex + 1) % copies.size();
-        if (attemptCount % copies.size() == 0) {
+        replicaIndex = (replicaIndex + 1) % replicas.size();
+        if (attemptCount % replicas.size() == 0) {
           Thread.sleep(RETRY_DELAY);
         }
-        reply = sendRequest(work, policy.yields() && elapsedNanos < MAX_YIELD_NANOS).join();
+        reply = sendRequest(work, policy.lowPriority() && elapsedNanos < MAX_DEFERRAL_NANOS).join();
       }
       return ((Reply.Rows) reply).page();
     }
@@ -95,9 +95,9 @@ public final class ShardReader {
 
   /** Returns the disk size of {@code range}, or 0 if no holder tells it. Thread-safe. */
   public long estimateBytes(KeyRange range) {
-    for (int offset = 0; offset < copies.size(); offset++) {
-      NodeSpec copy = copies.get((copyIndex + offset) % copies.size());
-      if (client.call(copy, new Request.MeasureFrozen(frozenId, range)).join()
+    for (int offset = 0; offset < replicas.size(); offset++) {
+      NodeSpec replica = replicas.get((replicaIndex + offset) % replicas.size());
+      if (client.call(replica, new Request.MeasureSnapshot(snapshotId, range)).join()
           instanceof Reply.Size(long byteCount)) {
         return byteCount;
       }
@@ -119,25 +119,26 @@ public final class ShardReader {
     return requireNonNull(result.get());
   }
 
-  private CompletableFuture<Reply> sendRequest(ShardRequest work, boolean yields) {
-    return client.call(copies.get(copyIndex), new Request.ScanFrozen(frozenId, yields, work));
+  private CompletableFuture<Reply> sendRequest(ShardRequest work, boolean lowPriority) {
+    return client.call(
+        replicas.get(replicaIndex), new Request.ScanSnapshot(snapshotId, lowPriority, work));
   }
 
   private void requireRetryable(Reply reply, Map<String, Reply> failures, long elapsedNanos) {
     if (reply instanceof Reply.Failed(DatabaseException error)
         && Stream.of(
-                ClusterError.FROZEN_CUT_UNAVAILABLE,
+                ClusterError.SNAPSHOT_UNAVAILABLE,
                 ClusterError.NOT_FRESH,
                 ClusterError.OVERLOADED,
                 ClusterError.INTERNAL)
             .noneMatch(error::hasCode)) {
       throw error;
     }
-    if (failures.values().stream().filter(ShardReader::isCutMissing).count() == copies.size()) {
+    if (failures.values().stream().filter(ShardReader::isCutMissing).count() == replicas.size()) {
       throw new CutLostException(
-          "the frozen cut of shard " + shard + " is gone. " + describeFailures(failures));
+          "the retained snapshot of shard " + shard + " is gone. " + describeFailures(failures));
     }
-    if (failures.size() == copies.size() && elapsedNanos >= policy.timeout().toNanos()) {
+    if (failures.size() == replicas.size() && elapsedNanos >= policy.timeout().toNanos()) {
       throw new ExportException(
           "no replica has served shard %s for %s s. %s"
               .formatted(shard, policy.timeout().toSeconds(), describeFailures(failures)));
@@ -146,7 +147,7 @@ public final class ShardReader {
 
   private static boolean isCutMissing(Reply reply) {
     return reply instanceof Reply.Failed(DatabaseException error)
-        && error.hasCode(ClusterError.FROZEN_CUT_UNAVAILABLE);
+        && error.hasCode(ClusterError.SNAPSHOT_UNAVAILABLE);
   }
 
   private static String describeFailures(Map<String, Reply> failures) {
@@ -154,7 +155,7 @@ public final class ShardReader {
         .map(failure ->
             failure.getValue() instanceof Reply.Failed(DatabaseException error)
                 ? error.getMessage() + "."
-                : "Copy " + failure.getKey() + " is unreachable.")
+                : "Replica " + failure.getKey() + " is unreachable.")
         .collect(Collectors.joining(" "));
   }
 

@@ -147,7 +147,7 @@ final class BatchRun {
     if (result instanceof Reply.Rows(Page page, _)) {
       view.keepWrites(request.batch());
       if (commitId != null && page.continuation() == null && transaction.hasWrites()) {
-        // The entry's own commit proves that this copy was still primary.
+        // The entry's own commit proves that this replica was still primary.
         stopBatch();
         term.commit(call, transaction, commitId, List.of(context.spec().shard()), page.output());
         return;

@@ -17,7 +17,7 @@ import io.cellgate.transport.protocol.TransactionId;
  */
 final class DirectPrepare {
   private final NodeContext context;
-  private final CommitLog commits;
+  private final CommitParticipant commits;
   private final LockTable locks;
   private final Call call;
   private final Request.ExecuteAndPrepare request;
@@ -44,7 +44,7 @@ final class DirectPrepare {
       call.reply(new Reply.Unavailable(false));
     } else if (commits.hasRecord(id) || !tryExecute(request.works().get(pageIndex))) {
       locks.releaseAll(transaction.owner);
-      commits.inquire(call, new Request.Inquire(id, true));
+      commits.queryStatus(call, new Request.GetTransactionStatus(id, true));
     } else if (pageIndex + 1 < request.works().size()) {
       context.loop().executeAfterIo(() -> runPagesFrom(pageIndex + 1));
     } else {

@@ -8,8 +8,8 @@ import io.cellgate.core.topology.Topology;
 import io.cellgate.node.service.NodeContext;
 import io.cellgate.node.state.ShardState;
 import io.cellgate.transport.Network;
-import io.cellgate.transport.protocol.CommitTally;
 import io.cellgate.transport.protocol.NodeLink;
+import io.cellgate.transport.protocol.PrepareVotes;
 import io.cellgate.transport.protocol.Reply.Outcome;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.TransactionId;
@@ -47,16 +47,16 @@ final class InDoubtRecovery {
 
   private static final int MAX_NEW_LINKS_PER_RUN = 100;
 
-  private static final class Inquiry {
-    final CommitTally tally;
+  private static final class StatusQuery {
+    final PrepareVotes votes;
     long nextAttemptNanoTime;
     boolean isFirstAttempt = true;
 
     /** The shards that the present attempt has yet to ask. */
     final Queue<Integer> unaskedShards = new ArrayDeque<>();
 
-    Inquiry(CommitTally tally, long nextAttemptNanoTime) {
-      this.tally = tally;
+    StatusQuery(PrepareVotes votes, long nextAttemptNanoTime) {
+      this.votes = votes;
       this.nextAttemptNanoTime = nextAttemptNanoTime;
     }
   }
@@ -64,14 +64,15 @@ final class InDoubtRecovery {
   private final NodeContext context;
   private final Topology topology;
   private final Network network;
-  private final CommitLog commits;
+  private final CommitParticipant commits;
   private final long termStartPosition;
-  private final Map<TransactionId, Inquiry> inquiries = new LinkedHashMap<>();
+  private final Map<TransactionId, StatusQuery> statusQueries = new LinkedHashMap<>();
   private final Map<String, NodeLink> links = new LinkedHashMap<>();
   private int wideRequestCount;
   private int newLinkCount;
 
-  InDoubtRecovery(NodeContext context, Topology topology, Network network, CommitLog commits) {
+  InDoubtRecovery(
+      NodeContext context, Topology topology, Network network, CommitParticipant commits) {
     this.context = context;
     this.topology = topology;
     this.network = network;
@@ -79,26 +80,26 @@ final class InDoubtRecovery {
     this.termStartPosition = context.state().getApplied().position();
   }
 
-  void inquireOverdue() {
+  void queryOverdueTransactions() {
     wideRequestCount = 0;
     newLinkCount = 0;
-    inquiries.keySet().removeIf(id -> !commits.isUnresolved(id));
+    statusQueries.keySet().removeIf(id -> !commits.isUnresolved(id));
     for (ShardState.Prepared prepared : context.state().getPrepared()) {
       long ageNanos = context.clock().getPosition() - prepared.intent().getPosition();
       if (ageNanos < getTimeoutNanos(prepared)) {
         break;
       }
       if (commits.isUnresolved(prepared.command().id())) {
-        sendInquiries(prepared, ageNanos);
+        sendStatusQueries(prepared, ageNanos);
       }
     }
-    if (inquiries.isEmpty()) {
+    if (statusQueries.isEmpty()) {
       stop();
     }
   }
 
   void stop() {
-    inquiries.clear();
+    statusQueries.clear();
     links.values().forEach(NodeLink::close);
     links.clear();
   }
@@ -110,18 +111,18 @@ final class InDoubtRecovery {
         : timeoutNanos;
   }
 
-  private void sendInquiries(ShardState.Prepared prepared, long ageNanos) {
+  private void sendStatusQueries(ShardState.Prepared prepared, long ageNanos) {
     TransactionId id = prepared.command().id();
     long now = context.loop().nanoTime();
     List<Integer> participants = prepared.command().participants();
     List<Integer> deciders = participants.subList(0, Math.min(DECIDER_COUNT, participants.size()));
     long delayNanos = (participants.size() - deciders.size()) * DELAY_PER_EXTRA_PARTICIPANT_NANOS;
-    Inquiry inquiry =
-        inquiries.computeIfAbsent(
-            id, _ -> new Inquiry(new CommitTally(participants), now + delayNanos));
+    StatusQuery statusQuery =
+        statusQueries.computeIfAbsent(
+            id, _ -> new StatusQuery(new PrepareVotes(participants), now + delayNanos));
     boolean isWide = participants.size() > deciders.size();
-    if (inquiry.unaskedShards.isEmpty()) {
-      if (now - inquiry.nextAttemptNanoTime < 0) {
+    if (statusQuery.unaskedShards.isEmpty()) {
+      if (now - statusQuery.nextAttemptNanoTime < 0) {
         return;
       }
       recordOutcome(
@@ -130,18 +131,18 @@ final class InDoubtRecovery {
           new Outcome(Outcome.State.PREPARED, prepared.intent().getPosition()));
       // After a failover the other decider usually has the decision, so it is asked alone at first.
       boolean asksAll =
-          deciders.contains(context.spec().shard()) && !(isWide && inquiry.isFirstAttempt);
-      inquiry.unaskedShards.addAll(asksAll ? inquiry.tally.getUndecidedShards() : deciders);
-      inquiry.isFirstAttempt = false;
+          deciders.contains(context.spec().shard()) && !(isWide && statusQuery.isFirstAttempt);
+      statusQuery.unaskedShards.addAll(asksAll ? statusQuery.votes.getUndecidedShards() : deciders);
+      statusQuery.isFirstAttempt = false;
     }
-    while (!inquiry.unaskedShards.isEmpty() && (!isWide || hasWideBudget())) {
-      int shard = inquiry.unaskedShards.remove();
+    while (!statusQuery.unaskedShards.isEmpty() && (!isWide || hasWideBudget())) {
+      int shard = statusQuery.unaskedShards.remove();
       askShard(id, shard);
       if (isWide) {
-        wideRequestCount += topology.getCopies(shard).size();
+        wideRequestCount += topology.getReplicas(shard).size();
       }
     }
-    inquiry.nextAttemptNanoTime =
+    statusQuery.nextAttemptNanoTime =
         now + delayNanos + Math.clamp(ageNanos / 20, MIN_RETRY_NANOS, MAX_RETRY_NANOS);
   }
 
@@ -149,15 +150,18 @@ final class InDoubtRecovery {
     return wideRequestCount < MAX_WIDE_REQUESTS_PER_RUN && newLinkCount < MAX_NEW_LINKS_PER_RUN;
   }
 
-  /** Asks all copies at once: only the primary answers, and a silent former one delays nothing. */
+  /**
+   * Asks all replicas at once: only the primary answers, and an unresponsive former one delays
+   * nothing.
+   */
   private void askShard(TransactionId id, int shard) {
-    for (NodeSpec copy : topology.getCopies(shard)) {
-      if (!links.containsKey(copy.id())) {
+    for (NodeSpec replica : topology.getReplicas(shard)) {
+      if (!links.containsKey(replica.id())) {
         newLinkCount++;
       }
-      getLink(copy.id())
+      getLink(replica.id())
           .call(
-              new Request.Inquire(id, true),
+              new Request.GetTransactionStatus(id, true),
               reply -> {
                 if (reply instanceof Outcome outcome) {
                   recordOutcome(id, shard, outcome);
@@ -167,14 +171,14 @@ final class InDoubtRecovery {
   }
 
   private void recordOutcome(TransactionId id, int shard, Outcome outcome) {
-    Inquiry inquiry = inquiries.get(id);
-    if (inquiry == null) {
+    StatusQuery statusQuery = statusQueries.get(id);
+    if (statusQuery == null) {
       return;
     }
-    inquiry.tally.record(shard, outcome);
-    Outcome decision = inquiry.tally.getDecision();
+    statusQuery.votes.record(shard, outcome);
+    Outcome decision = statusQuery.votes.getDecision();
     if (decision != null && commits.isUnresolved(id)) {
-      // A commit is remembered until this shard's RESOLVE commits, so FORGOTTEN is not one.
+      // A commit is remembered until this shard's RESOLVE commits, so EXPIRED is not one.
       commits.resolve(
           id,
           decision.state() == Outcome.State.COMMITTED

@@ -20,8 +20,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Everything that a copy does as primary. It is created once the term's first entry is applied, and
- * discarded with all open transactions when the term ends.
+ * Everything that a replica does as primary. It is created once the term's first entry is applied,
+ * and discarded with all open transactions when the term ends.
  */
 public final class PrimaryTerm {
   /** A transaction belongs to one connection, so a request from an older one cannot affect it. */
@@ -33,7 +33,7 @@ public final class PrimaryTerm {
 
   private final NodeContext context;
   private final LockTable locks;
-  private final CommitLog commits;
+  private final CommitParticipant commits;
   private final InDoubtRecovery recovery;
   private final TransferGate transferGate;
   private final Map<TransactionKey, OpenTransaction> transactions = new LinkedHashMap<>();
@@ -43,7 +43,7 @@ public final class PrimaryTerm {
     this.context = context;
     this.largeResultExpiryNanoTime = context.loop().nanoTime();
     this.locks = new LockTable(context.loop()::executeAfterIo);
-    this.commits = new CommitLog(context, locks);
+    this.commits = new CommitParticipant(context, locks);
     this.recovery = new InDoubtRecovery(context, topology, network, commits);
     this.transferGate = new TransferGate(context);
   }
@@ -55,7 +55,7 @@ public final class PrimaryTerm {
           new DirectPrepare(context, this, call, prepare).runPagesFrom(0);
       case Request.Commit commit -> commit(call, commit);
       case Request.Resolve resolve -> commits.resolve(resolve.commitId(), resolve.commitPosition());
-      case Request.Inquire inquire -> commits.inquire(call, inquire);
+      case Request.GetTransactionStatus queryStatus -> commits.queryStatus(call, queryStatus);
       case Request.Rollback rollback -> {
         OpenTransaction transaction = findTransaction(call, rollback.owner());
         if (transaction != null) {
@@ -154,7 +154,7 @@ public final class PrimaryTerm {
         transaction -> transaction.connection.equals(connection), new Reply.Unavailable(false));
   }
 
-  /** Holds new transactions back, and returns whether the role may now move to another copy. */
+  /** Holds new transactions back, and returns whether the role may now move to another replica. */
   public boolean prepareTransfer() {
     return transferGate.close() || transactions.isEmpty();
   }
@@ -167,8 +167,8 @@ public final class PrimaryTerm {
 
   /** Runs periodic work. No shard has anything in doubt at or below {@code resolvedEverywhere}. */
   public void runMaintenance(long resolvedEverywhere) {
-    recovery.inquireOverdue();
-    commits.raiseHorizon(resolvedEverywhere);
+    recovery.queryOverdueTransactions();
+    commits.raiseWatermark(resolvedEverywhere);
     abortLargestTransactions();
   }
 
@@ -231,7 +231,7 @@ public final class PrimaryTerm {
     return locks;
   }
 
-  CommitLog getCommits() {
+  CommitParticipant getCommits() {
     return commits;
   }
 

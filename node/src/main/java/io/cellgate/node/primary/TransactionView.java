@@ -32,7 +32,7 @@ final class TransactionView implements ShardView {
   private static final long BULK_BYTES = 32 << 10;
 
   private final NodeContext context;
-  private final CommitLog commits;
+  private final CommitParticipant commits;
   private final LockTable locks;
   private final OpenTransaction transaction;
   private final VersionStore versions;
@@ -49,7 +49,10 @@ final class TransactionView implements ShardView {
   private long requiredSnapshot;
 
   TransactionView(
-      NodeContext context, CommitLog commits, LockTable locks, OpenTransaction transaction) {
+      NodeContext context,
+      CommitParticipant commits,
+      LockTable locks,
+      OpenTransaction transaction) {
     this.context = context;
     this.commits = commits;
     this.locks = locks;

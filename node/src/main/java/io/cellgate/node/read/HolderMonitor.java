@@ -26,8 +26,8 @@ final class HolderMonitor {
   private static final long ROUND_TIMEOUT_NANOS = SECONDS.toNanos(2);
 
   private final NodeContext context;
-  private final FrozenCuts cuts;
-  private final List<NodeSpec> copies;
+  private final RetainedSnapshots cuts;
+  private final List<NodeSpec> replicas;
   private final PeerLinks links;
 
   /** The replies of the running round, or null between rounds. */
@@ -35,27 +35,28 @@ final class HolderMonitor {
 
   private long roundStartNanoTime;
 
-  HolderMonitor(NodeContext context, FrozenCuts cuts, List<NodeSpec> copies, PeerLinks links) {
+  HolderMonitor(
+      NodeContext context, RetainedSnapshots cuts, List<NodeSpec> replicas, PeerLinks links) {
     this.context = context;
     this.cuts = cuts;
-    this.copies = copies;
+    this.replicas = replicas;
     this.links = links;
     this.roundStartNanoTime = context.loop().nanoTime();
   }
 
-  /** {@code getOwnList} returns this copy's answer to {@link Request.ListFrozen}. */
-  void runMaintenance(Supplier<Reply.FrozenList> getOwnList) {
+  /** {@code getOwnList} returns this replica's answer to {@link Request.ListSnapshots}. */
+  void runMaintenance(Supplier<Reply.SnapshotList> getOwnList) {
     long elapsedNanos = context.loop().nanoTime() - roundStartNanoTime;
     Map<NodeSpec, Reply> current = replies;
     if (current == null) {
       if (elapsedNanos >= ROUND_INTERVAL_NANOS && !cuts.getReplicatedCuts().isEmpty()) {
         startRound();
       }
-    } else if (current.size() == copies.size() - 1 || elapsedNanos >= ROUND_TIMEOUT_NANOS) {
+    } else if (current.size() == replicas.size() - 1 || elapsedNanos >= ROUND_TIMEOUT_NANOS) {
       replies = null;
       current.put(context.spec(), getOwnList.get());
-      for (HeldCut cut : cuts.getReplicatedCuts()) {
-        new HolderPlacement(cut.getId(), copies, current)
+      for (RetainedSnapshot cut : cuts.getReplicatedCuts()) {
+        new HolderPlacement(cut.getId(), replicas, current)
             .findCandidatesBySite(context.spec())
             .forEach(candidates -> offerCut(cut, candidates));
       }
@@ -66,15 +67,16 @@ final class HolderMonitor {
     Map<NodeSpec, Reply> current = new HashMap<>();
     replies = current;
     roundStartNanoTime = context.loop().nanoTime();
-    for (NodeSpec copy : copies) {
-      if (!copy.equals(context.spec())) {
-        links.callPeer(copy.id(), new Request.ListFrozen(), reply -> current.put(copy, reply));
+    for (NodeSpec replica : replicas) {
+      if (!replica.equals(context.spec())) {
+        links.callPeer(
+            replica.id(), new Request.ListSnapshots(), reply -> current.put(replica, reply));
       }
     }
   }
 
   /** Offers {@code cut} to each of {@code candidates} in turn, until one does not refuse it. */
-  private void offerCut(HeldCut cut, List<NodeSpec> candidates) {
+  private void offerCut(RetainedSnapshot cut, List<NodeSpec> candidates) {
     if (candidates.isEmpty()) {
       return;
     }
@@ -83,9 +85,9 @@ final class HolderMonitor {
         cut.createOffer(context.spec().id(), context.loop().nanoTime()),
         reply -> {
           if (reply instanceof Reply.Failed(DatabaseException error)) {
-            if (error.hasCode(ClusterError.FROZEN_CUT_UNAVAILABLE)) {
-              // This copy was unreachable when the owner released the cut.
-              cuts.renew(new Request.RenewFrozen(cut.getId(), 0, true));
+            if (error.hasCode(ClusterError.SNAPSHOT_UNAVAILABLE)) {
+              // This replica was unreachable when the owner released the cut.
+              cuts.renew(new Request.RenewSnapshot(cut.getId(), 0, true));
             } else {
               offerCut(cut, candidates.subList(1, candidates.size()));
             }

@@ -1,8 +1,8 @@
 package io.cellgate.node.read;
 
 import io.cellgate.core.topology.NodeSpec;
-import io.cellgate.transport.protocol.FrozenCutStatus;
 import io.cellgate.transport.protocol.Reply;
+import io.cellgate.transport.protocol.RetainedSnapshotStatus;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -13,67 +13,73 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
-/** Decides, from the copies' answers to {@link Request.ListFrozen}, which should receive a cut. */
+/**
+ * Decides, from the replicas' answers to {@link Request.ListSnapshots}, which should receive a cut.
+ */
 final class HolderPlacement {
   private static final int REQUIRED_SITE_COUNT = 2;
 
   /**
-   * A reachable copy.
+   * A reachable replica.
    *
-   * @param started whether it holds the cut, or is freezing or receiving it
+   * @param started whether it holds the cut, or is retaining or receiving it
    */
-  private record Copy(
+  private record Replica(
       NodeSpec spec, boolean primary, boolean readable, boolean started, boolean durable) {}
 
-  private final List<NodeSpec> allCopies;
+  private final List<NodeSpec> allReplicas;
 
-  /** The copies that are least likely to become the primary come first. */
-  private final List<Copy> reachableCopies = new ArrayList<>();
+  /** The replicas that are least likely to become the primary come first. */
+  private final List<Replica> reachableReplicas = new ArrayList<>();
 
-  HolderPlacement(long frozenId, List<NodeSpec> allCopies, Map<NodeSpec, Reply> replies) {
-    this.allCopies = allCopies;
-    for (NodeSpec spec : allCopies.reversed()) {
-      if (replies.get(spec) instanceof Reply.FrozenList list) {
-        Optional<FrozenCutStatus> status =
-            list.cuts().stream().filter(cut -> cut.id() == frozenId).findFirst();
-        reachableCopies.add(
-            new Copy(
+  HolderPlacement(long snapshotId, List<NodeSpec> allReplicas, Map<NodeSpec, Reply> replies) {
+    this.allReplicas = allReplicas;
+    for (NodeSpec spec : allReplicas.reversed()) {
+      if (replies.get(spec) instanceof Reply.SnapshotList list) {
+        Optional<RetainedSnapshotStatus> status =
+            list.cuts().stream().filter(cut -> cut.id() == snapshotId).findFirst();
+        reachableReplicas.add(
+            new Replica(
                 spec,
                 list.primary(),
                 list.readable(),
                 status.isPresent(),
-                status.filter(FrozenCutStatus::durable).isPresent()));
+                status.filter(RetainedSnapshotStatus::durable).isPresent()));
       }
     }
   }
 
   /**
-   * Returns the copies to which {@code source} should offer the cut: for each site without a
+   * Returns the replicas to which {@code source} should offer the cut: for each site without a
    * reachable holder, its candidates with the best first. A primary is a source only if no replica
    * is.
    */
   Collection<List<NodeSpec>> findCandidatesBySite(NodeSpec source) {
-    List<Copy> holders = reachableCopies.stream().filter(Copy::durable).toList();
-    if (holders.stream().anyMatch(copy -> copy.primary() && copy.spec().equals(source))
-        && !holders.stream().allMatch(Copy::primary)) {
+    List<Replica> holders = reachableReplicas.stream().filter(Replica::durable).toList();
+    if (holders.stream().anyMatch(replica -> replica.primary() && replica.spec().equals(source))
+        && !holders.stream().allMatch(Replica::primary)) {
       return List.of();
     }
     Set<String> sites =
-        holders.stream().map(copy -> copy.spec().site()).collect(Collectors.toSet());
-    return reachableCopies.stream()
-        .filter(copy -> !sites.contains(copy.spec().site()) && isCandidate(copy, sites.size()))
-        .sorted(Comparator.comparing((Copy copy) -> !copy.started()).thenComparing(Copy::primary))
-        .map(Copy::spec)
+        holders.stream().map(replica -> replica.spec().site()).collect(Collectors.toSet());
+    return reachableReplicas.stream()
+        .filter(
+            replica -> !sites.contains(replica.spec().site()) && isCandidate(replica, sites.size()))
+        .sorted(
+            Comparator.comparing((Replica replica) -> !replica.started())
+                .thenComparing(Replica::primary))
+        .map(Replica::spec)
         .collect(Collectors.groupingBy(NodeSpec::site, TreeMap::new, Collectors.toList()))
         .values();
   }
 
-  /** A copy that is still catching up needs its bandwidth for that. */
-  private boolean isCandidate(Copy copy, int holderSiteCount) {
+  /** A replica that is still catching up needs its bandwidth for that. */
+  private boolean isCandidate(Replica replica, int holderSiteCount) {
     boolean aloneInSite =
-        allCopies.stream().filter(other -> other.site().equals(copy.spec().site())).count() == 1;
-    return copy.started()
-        || (copy.readable()
-            && (!copy.primary() || aloneInSite || holderSiteCount < REQUIRED_SITE_COUNT));
+        allReplicas.stream().filter(other -> other.site().equals(replica.spec().site())).count()
+            == 1;
+    return replica.started()
+        || (replica.readable()
+            && (!replica.primary() || aloneInSite || holderSiteCount < REQUIRED_SITE_COUNT));
   }
 }

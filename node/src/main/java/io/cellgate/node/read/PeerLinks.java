@@ -13,21 +13,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** This copy's links to the other copies of its shard. They connect on demand. */
+/** This replica's links to the other replicas of its shard. They connect on demand. */
 final class PeerLinks {
   private final Map<String, NodeLink> linksById = new LinkedHashMap<>();
 
-  PeerLinks(NodeContext context, List<NodeSpec> copies, Network network) {
-    for (NodeSpec copy : copies) {
-      if (!copy.equals(context.spec())) {
+  PeerLinks(NodeContext context, List<NodeSpec> replicas, Network network) {
+    for (NodeSpec replica : replicas) {
+      if (!replica.equals(context.spec())) {
         linksById.put(
-            copy.id(), new NodeLink(copy.id(), context.loop(), network, context.clock(), _ -> {}));
+            replica.id(),
+            new NodeLink(replica.id(), context.loop(), network, context.clock(), _ -> {}));
       }
     }
   }
 
-  void callPeer(String copyId, Request request, Consumer<Reply> callback) {
-    requireNonNull(linksById.get(copyId)).call(request, callback);
+  void callPeer(String replicaId, Request request, Consumer<Reply> callback) {
+    requireNonNull(linksById.get(replicaId)).call(request, callback);
   }
 
   /** An open connection costs heartbeats. */

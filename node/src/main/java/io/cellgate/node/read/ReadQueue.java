@@ -39,7 +39,7 @@ final class ReadQueue {
   private record Task(Call call, boolean laterPage, Runnable work, long enqueueNanoTime) {}
 
   private final EventLoop loop;
-  private final String copyId;
+  private final String replicaId;
   private final long startNanoTime;
   private final Deque<Task> firstPages = new ArrayDeque<>();
   private final Deque<Task> laterPages = new ArrayDeque<>();
@@ -52,9 +52,9 @@ final class ReadQueue {
   private long busySinceNanoTime;
   private long lastSliceNanoTime;
 
-  ReadQueue(EventLoop loop, String copyId, Counters counters) {
+  ReadQueue(EventLoop loop, String replicaId, Counters counters) {
     this.loop = loop;
-    this.copyId = copyId;
+    this.replicaId = replicaId;
     this.startNanoTime = loop.nanoTime();
     this.overloadRefusals = counters.getCounter("node_reads_refused_overloaded_total");
   }
@@ -79,7 +79,7 @@ final class ReadQueue {
 
   void refuse(Call call) {
     overloadRefusals.increment();
-    call.fail(ClusterError.OVERLOADED, "Refused: copy " + copyId + " is overloaded");
+    call.fail(ClusterError.OVERLOADED, "Refused: replica " + replicaId + " is overloaded");
   }
 
   private void scheduleSlice() {

@@ -20,7 +20,7 @@ import io.cellgate.transport.protocol.KeyChange;
 import io.cellgate.transport.protocol.NodeLink;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
-import io.cellgate.transport.protocol.Request.Pin;
+import io.cellgate.transport.protocol.Request.ReadOptions;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
@@ -30,7 +30,7 @@ import java.util.TreeSet;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
- * Serves requests pinned to a cut. Whatever a router believes, a copy answers at cut C only if
+ * Serves requests pinned to a cut. Whatever a router believes, a replica answers at cut C only if
  *
  * <ol>
  *   <li>C is at most its closed position, and within its history;
@@ -50,7 +50,7 @@ public final class ReadService {
   private static final long RETRY_HEADROOM_NANOS = MILLISECONDS.toNanos(250);
 
   /**
-   * A refused cut is retried at most this far below this copy's resolved position. Other shards
+   * A refused cut is retried at most this far below this replica's resolved position. Other shards
    * have normally reached that, and a transaction keeps most of the 5 s for its later statements.
    */
   private static final long MAX_RETRY_AGE_NANOS = MILLISECONDS.toNanos(500);
@@ -63,13 +63,13 @@ public final class ReadService {
   /** A pinned request. While it waits it holds no thread, only entries in the two sets. */
   private static final class PendingRead {
     final Call call;
-    final Request.Pinned request;
+    final Request.AtCut request;
     final long arrivalNanoTime;
     final long sequence;
     long awaitedPosition;
     Cancellable intentWait = Cancellable.NONE;
 
-    PendingRead(Call call, Request.Pinned request, long arrivalNanoTime, long sequence) {
+    PendingRead(Call call, Request.AtCut request, long arrivalNanoTime, long sequence) {
       this.call = call;
       this.request = request;
       this.arrivalNanoTime = arrivalNanoTime;
@@ -80,7 +80,7 @@ public final class ReadService {
   private final NodeContext context;
   private final ShardState state;
   private final ReadQueue queue;
-  private final FrozenCuts frozenCuts;
+  private final RetainedSnapshots retainedSnapshots;
   private final NavigableSet<PendingRead> waiting =
       new TreeSet<>(
           Comparator.<PendingRead>comparingLong(read -> read.awaitedPosition)
@@ -90,21 +90,21 @@ public final class ReadService {
   private final LongAdder freshnessRefusals;
   private long lastSequence;
 
-  public ReadService(NodeContext context, FrozenCuts frozenCuts) {
+  public ReadService(NodeContext context, RetainedSnapshots retainedSnapshots) {
     this.context = context;
     this.state = context.state();
     this.queue = new ReadQueue(context.loop(), context.spec().id(), context.counters());
-    this.frozenCuts = frozenCuts;
+    this.retainedSnapshots = retainedSnapshots;
     this.readsServed = context.counters().getCounter("node_reads_served_total");
     this.readsWaited = context.counters().getCounter("node_reads_waited_total");
     this.freshnessRefusals = context.counters().getCounter("node_reads_refused_not_fresh_total");
   }
 
-  public void submit(Call call, Request.Pinned request) {
+  public void submit(Call call, Request.AtCut request) {
     enqueueRead(new PendingRead(call, request, context.loop().nanoTime(), ++lastSequence));
   }
 
-  /** Returns whether this copy is verified and holds a proof that is within the 5 s bound. */
+  /** Returns whether this replica is verified and holds a proof that is within the 5 s bound. */
   public boolean isReadable() {
     long ageNanos = state.getProofs().getAgeNanos(context.loop().nanoTime());
     return context.log().isVerified()
@@ -125,7 +125,7 @@ public final class ReadService {
     boolean readable = isReadable();
     for (Iterator<PendingRead> reads = waiting.iterator(); reads.hasNext(); ) {
       PendingRead read = reads.next();
-      if (!readable || now - read.arrivalNanoTime >= read.request.pin().waitNanos()) {
+      if (!readable || now - read.arrivalNanoTime >= read.request.options().waitNanos()) {
         reads.remove();
         read.intentWait.cancel();
         refuseRead(
@@ -147,20 +147,20 @@ public final class ReadService {
 
   private void enqueueRead(PendingRead read) {
     boolean laterPage =
-        read.request instanceof Request.Read(Pin _, ShardRequest work)
+        read.request instanceof Request.Read(ReadOptions _, ShardRequest work)
             && work.continuation() != null;
     queue.submit(read.call, laterPage, () -> serveRead(read));
   }
 
   private void serveRead(PendingRead read) {
-    long position = read.request.pin().position();
+    long position = read.request.options().position();
     if (!isReadable()) {
       refuseRead(read, "has not proved within 5 s that it is current");
       return;
     }
     long requiredPosition = findRequiredPosition(read);
     if (position > state.getClosedPosition()) {
-      context.log().requestClosure(position);
+      context.log().requestClosedPosition(position);
       suspendRead(read, position);
     } else if (requiredPosition == FreshnessProofs.NO_PROOF) {
       context.log().requestEntry();
@@ -195,7 +195,7 @@ public final class ReadService {
    * Asks the router of {@code read} to look for the other PREPAREs, which is faster than RESOLVE.
    */
   private void requestOutcome(PendingRead read, Intent intent) {
-    long position = read.request.pin().position();
+    long position = read.request.options().position();
     if (!(read.request instanceof Request.Read)
         || !intent.isUndecidedAt(position)
         || !intent.raiseLookupPosition(position)) {
@@ -222,8 +222,8 @@ public final class ReadService {
   /** Returns the lowest cut that {@code read} may use, or NO_PROOF if it needs a newer proof. */
   private long findRequiredPosition(PendingRead read) {
     long historyFloor = state.getVersions().getFloorPosition();
-    long maxStalenessNanos = read.request.pin().maxStalenessNanos();
-    if (maxStalenessNanos == Pin.UNCHECKED) {
+    long maxStalenessNanos = read.request.options().maxStalenessNanos();
+    if (maxStalenessNanos == ReadOptions.UNCHECKED) {
       return historyFloor;
     }
     // A tighter bound counts from arrival, so that waiting for a newer proof can satisfy it.
@@ -236,15 +236,16 @@ public final class ReadService {
     return proofFloor == FreshnessProofs.NO_PROOF ? proofFloor : Math.max(proofFloor, historyFloor);
   }
 
-  private void executeRequest(Call call, Request.Pinned request, long floor) {
-    long position = request.pin().position();
+  private void executeRequest(Call call, Request.AtCut request, long floor) {
+    long position = request.options().position();
     switch (request) {
       case Request.Read read -> {
-        CutReader reader = new CutReader(state, position);
+        RetainedSnapshotReader reader = new RetainedSnapshotReader(state, position);
         Reply reply = runProgram(read.work(), reader);
         if (reply instanceof Reply.Rows(Page page, _) && page.continuation() == null) {
           reply = new Reply.Rows(page, reader.getKeyHashes());
-        } else if (reply instanceof Reply.Rows && read.pin().maxStalenessNanos() != Pin.UNCHECKED) {
+        } else if (reply instanceof Reply.Rows
+            && read.options().maxStalenessNanos() != ReadOptions.UNCHECKED) {
           // Such a transaction may have been acknowledged long ago, yet resolve above this cut.
           requireResolvedThrough(floor);
         }
@@ -254,12 +255,12 @@ public final class ReadService {
       case Request.GetOutcome lookup ->
           call.reply(
               Objects.requireNonNullElse(
-                  state.findOutcome(lookup.commitId()), Reply.Outcome.FORGOTTEN));
+                  state.findOutcome(lookup.commitId()), Reply.Outcome.EXPIRED));
       case Request.GetLogIndex _ ->
           call.reply(new Reply.Reached(state.getVersions().findLogIndex(position)));
-      case Request.Freeze freeze -> {
+      case Request.RetainSnapshot retain -> {
         requireResolvedThrough(position);
-        frozenCuts.freeze(call, freeze);
+        retainedSnapshots.retain(call, retain);
       }
     }
   }
@@ -309,7 +310,7 @@ public final class ReadService {
 
   private void refuseRead(PendingRead read, String cause) {
     freshnessRefusals.increment();
-    read.call.fail(ClusterError.NOT_FRESH, "Refused: copy " + context.spec().id() + " " + cause);
+    read.call.fail(ClusterError.NOT_FRESH, "Refused: replica " + context.spec().id() + " " + cause);
   }
 
   private static long removeDrift(long nanos) {

@@ -15,7 +15,7 @@ import java.util.List;
 public sealed interface Command {
   void writeTo(ByteWriter writer);
 
-  /** Returns a buffer size that spares a large command the copies of a growing buffer. */
+  /** Returns a buffer size that spares a large command the replicas of a growing buffer. */
   default int estimateBytes() {
     return 64;
   }
@@ -39,7 +39,7 @@ public sealed interface Command {
               reader.readList(ByteReader::readVarInt));
       case Resolve.TAG -> new Resolve(TransactionId.readFrom(reader), reader.readLong());
       case Fence.TAG -> new Fence(TransactionId.readFrom(reader));
-      case Horizon.TAG -> new Horizon(reader.readLong());
+      case Watermark.TAG -> new Watermark(reader.readLong());
       default ->
           throw new IllegalStateException("log command tag " + tag + " is from a newer release");
     };
@@ -130,7 +130,7 @@ public sealed interface Command {
   }
 
   /** Forgets the outcomes below {@code position}, and rejects all ids below it from now on. */
-  record Horizon(long position) implements Command {
+  record Watermark(long position) implements Command {
     static final int TAG = 5;
 
     @Override

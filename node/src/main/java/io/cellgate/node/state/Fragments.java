@@ -6,7 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Logs a large {@link Command} as consecutive entries of bounded size, so that no copy encodes,
+ * Logs a large {@link Command} as consecutive entries of bounded size, so that no replica encodes,
  * sends or syncs it in one piece. The command takes effect at its last entry. A failover can cut
  * the sequence short; the empty entry that starts the next term then discards it. See
  * journal/large-transactions.md.

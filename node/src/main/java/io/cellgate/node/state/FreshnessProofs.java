@@ -7,8 +7,8 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 
 /**
- * A copy's recent freshness proofs. Each says: every write acknowledged before {@code nanoTime} is
- * in any cut at or above {@code floor}, or is still in doubt here at or below that floor.
+ * A replica's recent freshness proofs. Each says: every write acknowledged before {@code nanoTime}
+ * is in any cut at or above {@code floor}, or is still in doubt here at or below that floor.
  */
 public final class FreshnessProofs {
   public static final long NO_PROOF = -1;

@@ -12,7 +12,7 @@ import java.util.function.BiConsumer;
 enum MetadataKey {
   /** The last entry that the engine reflects. */
   STORED_ENTRY('E'),
-  HORIZON('H'),
+  WATERMARK('H'),
   OUTCOME('O'),
   PREPARE('P');
 

@@ -17,27 +17,27 @@ import org.jspecify.annotations.Nullable;
  * The outcomes of recent commits on one shard, and the positions below which they are forgotten.
  */
 public final class OutcomeTable {
-  /** Cross-shard outcomes and fences. Replicated state, forgotten only by a logged horizon. */
+  /** Cross-shard outcomes and fences. Replicated state, forgotten only by a logged watermark. */
   private final Map<TransactionId, Outcome> logged = new LinkedHashMap<>();
 
   /** In log order. No other shard depends on these, so they are not stored and expire locally. */
   private final LinkedHashMap<TransactionId, Outcome> singleShard = new LinkedHashMap<>();
 
-  private long horizon;
+  private long watermark;
 
   /** Every single-shard commit above this position is in {@link #singleShard}. */
   private long singleShardFloor;
 
   OutcomeTable(KeyValueReader engine, long storedPosition) {
     singleShardFloor = storedPosition;
-    byte[] storedHorizon = engine.get(MetadataKey.HORIZON.getKey());
-    horizon = storedHorizon == null ? 0 : new ByteReader(storedHorizon).readLong();
+    byte[] storedWatermark = engine.get(MetadataKey.WATERMARK.getKey());
+    watermark = storedWatermark == null ? 0 : new ByteReader(storedWatermark).readLong();
     MetadataKey.OUTCOME.forEachEntry(
         engine, (id, value) -> logged.put(id, toOutcome(value.readLong())));
   }
 
-  public long getHorizon() {
-    return horizon;
+  public long getWatermark() {
+    return watermark;
   }
 
   @Nullable Outcome find(TransactionId id) {
@@ -46,11 +46,11 @@ public final class OutcomeTable {
   }
 
   /** Returns whether a missing record of {@code id} could have existed once. */
-  public boolean mayBeForgotten(TransactionId id, boolean crossShard) {
-    return id.position() < (crossShard ? horizon : Math.max(horizon, singleShardFloor));
+  public boolean mayBeExpired(TransactionId id, boolean crossShard) {
+    return id.position() < (crossShard ? watermark : Math.max(watermark, singleShardFloor));
   }
 
-  /** Returns whether a horizon at {@code position} would forget anything. */
+  /** Returns whether a watermark at {@code position} would forget anything. */
   public boolean hasOutcomeBelow(long position) {
     return logged.entrySet().stream().anyMatch(entry -> isBelow(entry, position));
   }
@@ -71,14 +71,14 @@ public final class OutcomeTable {
     return new Write(MetadataKey.OUTCOME.getKey(id), encodePosition(commitPosition));
   }
 
-  /** Applies a horizon and returns the writes that store it. */
-  List<Write> raiseHorizon(long position) {
-    horizon = Math.max(horizon, position);
+  /** Applies a watermark and returns the writes that store it. */
+  List<Write> raiseWatermark(long position) {
+    watermark = Math.max(watermark, position);
     List<Write> writes = new ArrayList<>();
-    writes.add(new Write(MetadataKey.HORIZON.getKey(), encodePosition(horizon)));
+    writes.add(new Write(MetadataKey.WATERMARK.getKey(), encodePosition(watermark)));
     for (var entries = logged.entrySet().iterator(); entries.hasNext(); ) {
       var entry = entries.next();
-      if (isBelow(entry, horizon)) {
+      if (isBelow(entry, watermark)) {
         writes.add(new Write(MetadataKey.OUTCOME.getKey(entry.getKey()), null));
         entries.remove();
       }

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.KeyValueReader;
-import io.cellgate.replication.Closure;
+import io.cellgate.replication.ClosedPosition;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.storage.Engine;
@@ -46,7 +46,7 @@ public final class ShardState {
   private OutcomeTable outcomes;
   private Fragments fragments;
   private EntryId applied;
-  private long closurePosition;
+  private long closedPosition;
   private @Nullable Unfinished unfinished;
 
   public ShardState(Engine engine, long rowCacheBytes) {
@@ -171,8 +171,8 @@ public final class ShardState {
       }
       case Command.Fence fence ->
           change.metadata().add(outcomes.addLogged(fence.id(), Request.Resolve.ABORTED));
-      case Command.Horizon horizon ->
-          change.metadata().addAll(outcomes.raiseHorizon(horizon.position()));
+      case Command.Watermark watermark ->
+          change.metadata().addAll(outcomes.raiseWatermark(watermark.position()));
     }
   }
 
@@ -228,18 +228,18 @@ public final class ShardState {
     return applied;
   }
 
-  /** Raises the closed position if the entry of {@code closure} is applied; true if it rose. */
-  public boolean applyClosure(Closure closure) {
-    if (closure.index() > applied.index() || closure.position() <= getClosedPosition()) {
+  /** Raises the closed position if the entry of {@code closed} is applied; true if it rose. */
+  public boolean applyClosedPosition(ClosedPosition closed) {
+    if (closed.index() > applied.index() || closed.position() <= getClosedPosition()) {
       return false;
     }
-    closurePosition = closure.position();
+    closedPosition = closed.position();
     return true;
   }
 
   /** Returns a position at or below which every entry of the shard is applied. */
   public long getClosedPosition() {
-    return Math.max(applied.position(), closurePosition);
+    return Math.max(applied.position(), closedPosition);
   }
 
   /** Returns the highest cut in which nothing is in doubt on this shard. */

@@ -16,7 +16,9 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Sends the engine's whole state to a copy that is too far behind, and installs such a state. */
+/**
+ * Sends the engine's whole state to a replica that is too far behind, and installs such a state.
+ */
 public final class StateTransfer implements SnapshotStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(StateTransfer.class);
   private static final long INSTALL_RETRY_DELAY_NANOS = SECONDS.toNanos(1);

@@ -65,9 +65,9 @@ class ShardStateTest {
   void resolveRaisesOnlyTheFloorsThatCoverThePrepare() {
     state.getProofs().add(SECONDS.toNanos(1), 1);
     state.getProofs().add(SECONDS.toNanos(2), 3);
-    applyCommand(8, new Command.Horizon(0));
+    applyCommand(8, new Command.Watermark(0));
     applyCommand(10, PREPARE);
-    applyCommand(12, new Command.Horizon(0));
+    applyCommand(12, new Command.Watermark(0));
     assertThat(state.getProofs().findFloor(SECONDS.toNanos(2))).isEqualTo(10);
     applyCommand(30, new Command.Resolve(ID, 20));
     assertThat(state.getProofs().findFloor(SECONDS.toNanos(1))).isZero();
@@ -76,18 +76,18 @@ class ShardStateTest {
   }
 
   @Test
-  void restartKeepsPreparesAndOutcomesUntilTheHorizonPassesTheCommit() {
+  void restartKeepsPreparesAndOutcomesUntilTheWatermarkPassesTheCommit() {
     applyCommand(10, PREPARE);
     reloadState();
     assertThat(state.findOutcome(ID).state()).isEqualTo(Outcome.State.PREPARED);
     applyCommand(30, new Command.Resolve(ID, 20));
-    applyCommand(31, new Command.Horizon(20));
+    applyCommand(31, new Command.Watermark(20));
     reloadState();
     assertThat(state.findOutcome(ID).position()).isEqualTo(20);
-    applyCommand(32, new Command.Horizon(21));
+    applyCommand(32, new Command.Watermark(21));
     reloadState();
     assertThat(state.findOutcome(ID)).isNull();
-    assertThat(state.getOutcomes().mayBeForgotten(ID, true)).isTrue();
+    assertThat(state.getOutcomes().mayBeExpired(ID, true)).isTrue();
     assertThat(state.getVersions().get(KEY, 32)).isEqualTo(VALUE);
   }
 
@@ -115,7 +115,7 @@ class ShardStateTest {
 
   @Test
   void fragmentedCommandTakesEffectAtItsLastEntryAndIsReplayedFromItsFirst() {
-    applyCommand(5, new Command.Horizon(0));
+    applyCommand(5, new Command.Watermark(0));
     List<byte[]> payloads = Fragments.split(PREPARE, 16);
     assertThat(payloads).hasSize(2).allMatch(payload -> payload.length <= 16);
     applyPayload(10, payloads.getFirst());

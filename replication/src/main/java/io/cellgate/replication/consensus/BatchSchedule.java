@@ -7,9 +7,9 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * Decides when each copy gets a batch of entries. A batch costs a copy one fsync and several thread
- * wake-ups, whatever its size. A commit waits for the slowest member of the fastest quorum, so only
- * that follower needs every entry promptly. See journal/replication-cpu.md.
+ * Decides when each replica gets a batch of entries. A batch costs a replica one fsync and several
+ * thread wake-ups, whatever its size. A commit waits for the slowest member of the fastest quorum,
+ * so only that follower needs every entry promptly. See journal/replication-cpu.md.
  */
 final class BatchSchedule {
   static final long MIN_INTERVAL_NANOS = MILLISECONDS.toNanos(4);

@@ -12,7 +12,7 @@ import io.cellgate.replication.consensus.RaftMessage.Append;
 import io.cellgate.replication.consensus.RaftMessage.NewerTerm;
 import io.cellgate.replication.consensus.RaftMessage.ProgressRequest;
 import io.cellgate.replication.consensus.RaftMessage.Rejection;
-import io.cellgate.replication.consensus.RaftMessage.TakeOver;
+import io.cellgate.replication.consensus.RaftMessage.TimeoutNow;
 import io.cellgate.replication.consensus.RaftMessage.VoteKind;
 import io.cellgate.replication.consensus.RaftMessage.VoteRequest;
 import io.cellgate.replication.consensus.RaftMessage.VoteResponse;
@@ -24,7 +24,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Raft for one copy, with no thread, timer, socket or write of its own. It owns the transitions
+ * Raft for one replica, with no thread, timer, socket or write of its own. It owns the transitions
  * between roles: {@link Primary}, {@link Follower}, or neither while {@link Election} seeks a
  * primary.
  *
@@ -36,7 +36,7 @@ public final class Consensus {
 
   private static final long MAX_STALL_EXTENSION_NANOS = SECONDS.toNanos(2);
 
-  private final LocalCopy copy;
+  private final LocalReplica replica;
   private final EntryLog log;
   private final ConsensusHost host;
   private final ReplicationOptions options;
@@ -46,13 +46,13 @@ public final class Consensus {
   private @Nullable Primary primary;
   private @Nullable Follower follower;
 
-  public Consensus(LocalCopy copy, ReplicationOptions options, Counters counters) {
-    this.copy = copy;
-    this.log = copy.log;
-    this.host = copy.host;
+  public Consensus(LocalReplica replica, ReplicationOptions options, Counters counters) {
+    this.replica = replica;
+    this.log = replica.log;
+    this.host = replica.host;
     this.options = options;
     boolean newCluster = log.getTerm() == 0 && log.isInitialized();
-    this.election = new Election(copy, newCluster, host.nanoTime());
+    this.election = new Election(replica, newCluster, host.nanoTime());
     this.electionCount = counters.getCounter("replication_elections_won_total");
     this.transferCount = counters.getCounter("replication_primary_transfers_total");
   }
@@ -77,8 +77,8 @@ public final class Consensus {
         observeTerm(response.term(), now);
         election.onVoteResponse(sender, response);
       }
-      case TakeOver takeOver -> {
-        if (takeOver.term() == log.getTerm() && takeOver.last().equals(log.getLast())) {
+      case TimeoutNow timeoutNow -> {
+        if (timeoutNow.term() == log.getTerm() && timeoutNow.last().equals(log.getLast())) {
           follower = null;
           election.startVote(log.getTerm() + 1, VoteKind.TRANSFER, now);
         }
@@ -99,11 +99,11 @@ public final class Consensus {
     observeTerm(append.term(), now);
     if (getPrimaryIndex() >= 0 && getPrimaryIndex() != sender) {
       throw new IllegalStateException(
-          "copies %d and %d are both primary of term %d"
+          "replicas %d and %d are both primary of term %d"
               .formatted(getPrimaryIndex(), sender, append.term()));
     }
     if (follower == null) {
-      follower = new Follower(copy, sender);
+      follower = new Follower(replica, sender);
     }
     follower.onAppend(append, now);
     election.promiseLease(sender, now);
@@ -122,7 +122,7 @@ public final class Consensus {
 
   private void observeTerm(long term, long now) {
     if (term > log.getTerm()) {
-      stepDown("another copy is in term " + term, now);
+      stepDown("another replica is in term " + term, now);
       follower = null;
       election.startTerm(term);
     }
@@ -130,17 +130,18 @@ public final class Consensus {
 
   private void stepDown(String reason, long now) {
     if (primary != null) {
-      LOGGER.info("{} steps down in term {}: {}", getCopyId(copy.index), log.getTerm(), reason);
+      LOGGER.info(
+          "{} steps down in term {}: {}", getReplicaId(replica.index), log.getTerm(), reason);
       primary.cancelSnapshots();
       primary = null;
-      election.awaitTimeout(copy.index, now);
-      copy.listener.onDeposed();
+      election.awaitTimeout(replica.index, now);
+      replica.listener.onDeposed();
     }
   }
 
   /**
    * Reports that this process did not run for {@code stallNanos}, which says nothing about the
-   * other copies. A large entry stalls all of them together. Leases are not extended.
+   * other replicas. A large entry stalls all of them together. Leases are not extended.
    */
   public void onStall(long stallNanos) {
     long extensionNanos = Math.min(stallNanos, MAX_STALL_EXTENSION_NANOS);
@@ -157,7 +158,8 @@ public final class Consensus {
     if (log.isCacheFull()) {
       log.releaseThrough(
           Math.min(
-              copy.getReadIndex(), primary == null ? Long.MAX_VALUE : primary.getReadIndex(now)));
+              replica.getReadIndex(),
+              primary == null ? Long.MAX_VALUE : primary.getReadIndex(now)));
     }
     if (primary == null) {
       pollAsReplica(now);
@@ -182,24 +184,24 @@ public final class Consensus {
       return;
     }
     // The last primary may have served snapshots up to a lease above its last commit. After a
-    // transfer they are below its clock, which arrived with its TakeOver.
+    // transfer they are below its clock, which arrived with its TimeoutNow.
     if (victory != VoteKind.TRANSFER) {
-      copy.clock.observe(log.getLast().position() + ReplicatedLog.LEASE_NANOS);
+      replica.clock.observe(log.getLast().position() + ReplicatedLog.LEASE_NANOS);
     }
-    LOGGER.info("{} is primary of term {}", getCopyId(copy.index), log.getTerm());
+    LOGGER.info("{} is primary of term {}", getReplicaId(replica.index), log.getTerm());
     electionCount.increment();
-    primary = new Primary(copy, options, victory == VoteKind.TRANSFER, now);
-    copy.listener.onElected(log.getTerm(), primary.firstIndex);
+    primary = new Primary(replica, options, victory == VoteKind.TRANSFER, now);
+    replica.listener.onElected(log.getTerm(), primary.firstIndex);
   }
 
   /** Steps down or hands over if there is a reason to, and returns whether it did. */
   private boolean giveUpRole(Primary role, long now) {
     boolean blockedByDisk = role.isBlockedByOwnDisk();
     int successor = role.successorPolicy.chooseSuccessor(blockedByDisk, now);
-    if (successor >= 0 && (blockedByDisk || copy.listener.prepareTransfer())) {
-      stepDown("handing over to " + getCopyId(successor), now);
+    if (successor >= 0 && (blockedByDisk || replica.listener.prepareTransfer())) {
+      stepDown("handing over to " + getReplicaId(successor), now);
       transferCount.increment();
-      host.send(successor, new TakeOver(log.getTerm(), log.getLast()));
+      host.send(successor, new TimeoutNow(log.getTerm(), log.getLast()));
     } else if (blockedByDisk) {
       stepDown("its log writes have stalled", now);
     } else if (role.hasLostQuorum(now)) {
@@ -208,13 +210,13 @@ public final class Consensus {
     return primary == null;
   }
 
-  private String getCopyId(int index) {
-    return copy.copyIds.get(index);
+  private String getReplicaId(int index) {
+    return replica.replicaIds.get(index);
   }
 
   public LogEntry append(byte[] payload) {
     if (primary == null) {
-      throw new IllegalStateException("append on a copy that is not primary");
+      throw new IllegalStateException("append on a replica that is not primary");
     }
     return primary.append(payload, host.nanoTime());
   }
@@ -227,10 +229,10 @@ public final class Consensus {
     }
   }
 
-  public void transferPrimary(int copyIndex) {
-    Objects.checkIndex(copyIndex, copy.getCopyCount());
-    if (primary != null && copyIndex != copy.index) {
-      primary.successorPolicy.requestTransfer(copyIndex, host.nanoTime());
+  public void transferPrimary(int replicaIndex) {
+    Objects.checkIndex(replicaIndex, replica.getReplicaCount());
+    if (primary != null && replicaIndex != replica.index) {
+      primary.successorPolicy.requestTransfer(replicaIndex, host.nanoTime());
     }
   }
 
@@ -250,7 +252,7 @@ public final class Consensus {
 
   public int getPrimaryIndex() {
     if (primary != null) {
-      return copy.index;
+      return replica.index;
     }
     return follower == null ? -1 : follower.primaryIndex;
   }
@@ -260,17 +262,19 @@ public final class Consensus {
     return primary == null
         && term == log.getTerm()
         && log.isTermDurable()
-        && last.index() > copy.getCommitted().index();
+        && last.index() > replica.getCommitted().index();
   }
 
-  /** Returns why this copy or its shard makes no progress, or an empty string. */
+  /** Returns why this replica or its shard makes no progress, or an empty string. */
   public String describeProblem() {
     if (getPrimaryIndex() < 0) {
-      return "no primary: " + election.describeCopies();
+      return "no primary: " + election.describeReplicas();
     }
     if (primary != null && primary.isCommitStalled(host.nanoTime())) {
-      return "cannot commit: too few copies are syncing new entries";
+      return "cannot commit: too few replicas are syncing new entries";
     }
-    return copy.isVerified() ? "" : "catching up: this copy " + copy.getStanding().description;
+    return replica.isVerified()
+        ? ""
+        : "catching up: this replica " + replica.getRecoveryState().description;
   }
 }

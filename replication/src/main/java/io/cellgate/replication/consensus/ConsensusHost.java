@@ -2,26 +2,26 @@ package io.cellgate.replication.consensus;
 
 import java.util.random.RandomGenerator;
 
-/** Everything outside the log that {@link Consensus} observes or causes. Copies are indexes. */
+/** Everything outside the log that {@link Consensus} observes or causes. Replicas are indexes. */
 public interface ConsensusHost {
   long nanoTime();
 
   RandomGenerator getRandom();
 
-  boolean isConnected(int copy);
+  boolean isConnected(int replica);
 
-  /** Returns whether {@code copy} is connected and its send queue has room for entries. */
-  boolean isWritable(int copy);
+  /** Returns whether {@code replica} is connected and its send queue has room for entries. */
+  boolean isWritable(int replica);
 
   /** Sends {@code message} with the current position clock, or drops it if not connected. */
-  void send(int copy, RaftMessage message);
+  void send(int replica, RaftMessage message);
 
-  /** Starts sending the state machine's image to {@code copy}. */
-  SnapshotTransfer sendSnapshot(int copy, long term);
+  /** Starts sending the state machine's image to {@code replica}. */
+  SnapshotTransfer sendSnapshot(int replica, long term);
 
   boolean isDiskStalled();
 
-  boolean isOnlyCopyInSite();
+  boolean isOnlyReplicaInSite();
 
   /** An image that is being sent. */
   interface SnapshotTransfer {

@@ -15,7 +15,7 @@ import java.util.StringJoiner;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** This copy as voter and as candidate. journal/failover-timing.md explains the timings. */
+/** This replica as voter and as candidate. journal/failover-timing.md explains the timings. */
 final class Election {
   private static final long TIMEOUT_NANOS = ReplicatedLog.LEASE_NANOS + MILLISECONDS.toNanos(50);
   private static final long TIMEOUT_STAGGER_NANOS = MILLISECONDS.toNanos(100);
@@ -23,7 +23,7 @@ final class Election {
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(200);
   private static final long RETRY_STAGGER_NANOS = MILLISECONDS.toNanos(40);
   private static final long JITTER_NANOS = MILLISECONDS.toNanos(40);
-  private static final long YIELD_NANOS = MILLISECONDS.toNanos(300);
+  private static final long DEFERRAL_NANOS = MILLISECONDS.toNanos(300);
 
   /** After accepted loss, terms skip past any that the lost disks may have used. */
   private static final long LOSS_TERM_GAP = 1 << 20;
@@ -31,14 +31,14 @@ final class Election {
   private static final Comparator<EntryId> LOG_ORDER =
       Comparator.comparingLong(EntryId::term).thenComparingLong(EntryId::index);
 
-  private final LocalCopy copy;
+  private final LocalReplica replica;
   private final EntryLog log;
 
   /** The previous process may have promised a lease that lasts until this time. */
   private final long restartLeaseExpiry;
 
-  /** What each copy last said in a vote response, for {@link #describeCopies}. */
-  private final Map<Integer, Standing> reportedStandings = new HashMap<>();
+  /** What each replica last said in a vote response, for {@link #describeReplicas}. */
+  private final Map<Integer, RecoveryState> reportedRecoveryStates = new HashMap<>();
 
   private long promisedLeaseExpiry = Long.MIN_VALUE;
   private long deadline;
@@ -47,7 +47,7 @@ final class Election {
   /** True at start too. No vote is repeated, since a candidate's disk may have been rolled back. */
   private boolean votedInTerm = true;
 
-  /** Whether this copy has delayed its next campaign for another candidate. It does so once. */
+  /** Whether this replica has delayed its next campaign for another candidate. It does so once. */
   private boolean yielded;
 
   private record Campaign(VoteRequest request, Quorum grants) {}
@@ -62,16 +62,16 @@ final class Election {
   /** A vote that waits for its term to be durable. */
   private @Nullable Grant unsentGrant;
 
-  Election(LocalCopy copy, boolean newCluster, long now) {
-    this.copy = copy;
-    this.log = copy.log;
+  Election(LocalReplica replica, boolean newCluster, long now) {
+    this.replica = replica;
+    this.log = replica.log;
     this.restartLeaseExpiry = newCluster ? now : now + ReplicatedLog.LEASE_NANOS;
-    this.deadline = newCluster && copy.index == 0 ? now : now + computeTimeout();
+    this.deadline = newCluster && replica.index == 0 ? now : now + computeTimeout();
   }
 
-  /** Enters a newer term, in which this copy has not voted. */
+  /** Enters a newer term, in which this replica has not voted. */
   void startTerm(long term) {
-    copy.startTerm(term);
+    replica.startTerm(term);
     votedInTerm = false;
     preVote = null;
     vote = null;
@@ -95,13 +95,13 @@ final class Election {
   }
 
   private long computeTimeout() {
-    long delay = copy.isEligible() ? 0 : INELIGIBLE_DELAY_NANOS;
+    long delay = replica.isEligible() ? 0 : INELIGIBLE_DELAY_NANOS;
     return TIMEOUT_NANOS + delay + computeStagger(TIMEOUT_STAGGER_NANOS);
   }
 
   private long computeStagger(long stepNanos) {
-    int rank = lastPrimary >= 0 && lastPrimary < copy.index ? copy.index - 1 : copy.index;
-    return rank * stepNanos + copy.host.getRandom().nextLong(JITTER_NANOS);
+    int rank = lastPrimary >= 0 && lastPrimary < replica.index ? replica.index - 1 : replica.index;
+    return rank * stepNanos + replica.host.getRandom().nextLong(JITTER_NANOS);
   }
 
   void extendDeadline(long nanos) {
@@ -112,38 +112,38 @@ final class Election {
     return deadline;
   }
 
-  /** Returns whether a lease that this copy may have promised forbids a vote of {@code kind}. */
+  /** Returns whether a lease that this replica may have promised forbids a vote of {@code kind}. */
   boolean isBoundByLease(VoteKind kind, long now) {
     return now < restartLeaseExpiry || (kind != VoteKind.TRANSFER && now < promisedLeaseExpiry);
   }
 
   void deny(int candidate, VoteRequest request) {
-    copy.host.send(candidate, createResponse(request, /* granted= */ false));
+    replica.host.send(candidate, createResponse(request, /* granted= */ false));
   }
 
   private VoteResponse createResponse(VoteRequest request, boolean granted) {
-    return new VoteResponse(log.getTerm(), request, granted, copy.getStanding());
+    return new VoteResponse(log.getTerm(), request, granted, replica.getRecoveryState());
   }
 
   void onPreVoteRequest(int candidate, VoteRequest request, long now) {
     int logOrder = LOG_ORDER.compare(request.last(), log.getLast());
     // While a term is being synced, its election is still in progress.
     boolean granted = logOrder >= 0 && request.term() > log.getTerm() && log.isTermDurable();
-    copy.host.send(candidate, createResponse(request, granted));
+    replica.host.send(candidate, createResponse(request, granted));
     if (yielded) {
       return;
     }
-    if (granted && (preVote == null || logOrder > 0 || candidate < copy.index)) {
+    if (granted && (preVote == null || logOrder > 0 || candidate < replica.index)) {
       yielded = true;
       preVote = null;
-      deadline = Math.max(deadline, now + YIELD_NANOS);
+      deadline = Math.max(deadline, now + DEFERRAL_NANOS);
     } else if (logOrder < 0 && preVote == null && vote == null) {
       // When every survivor's vote is needed, only the longest log can win.
       deadline = now;
     }
   }
 
-  /** Handles a request whose term is not above this copy's. */
+  /** Handles a request whose term is not above this replica's. */
   void onVoteRequest(int candidate, VoteRequest request) {
     if (request.term() == log.getTerm()
         && !votedInTerm
@@ -156,37 +156,37 @@ final class Election {
   }
 
   void onVoteResponse(int voter, VoteResponse response) {
-    reportedStandings.put(voter, response.standing());
+    reportedRecoveryStates.put(voter, response.recoveryState());
     Campaign campaign = response.request().kind() == VoteKind.PRE_VOTE ? preVote : vote;
     if (response.granted() && campaign != null && campaign.request().equals(response.request())) {
-      campaign.grants().set(voter, response.standing(), 0);
+      campaign.grants().set(voter, response.recoveryState(), 0);
     }
   }
 
-  /** Advances the election. Returns how this copy has won the current term, or null. */
+  /** Advances the election. Returns how this replica has won the current term, or null. */
   @Nullable VoteKind poll(long now) {
     if (unsentGrant != null && log.isTermDurable()) {
-      copy.host.send(unsentGrant.candidate(), unsentGrant.response());
+      replica.host.send(unsentGrant.candidate(), unsentGrant.response());
       unsentGrant = null;
       awaitTimeout(lastPrimary, now);
       yielded = true;
     }
     if (vote != null && log.isTermDurable() && vote.grants().getValue() != Quorum.NONE) {
       VoteKind kind = vote.request().kind();
-      awaitTimeout(copy.index, now);
+      awaitTimeout(replica.index, now);
       return kind;
     }
     if (now >= deadline) {
       scheduleRetry(now);
       yielded = false;
-      if (log.isTermDurable() && !copy.host.isDiskStalled()) {
+      if (log.isTermDurable() && !replica.host.isDiskStalled()) {
         preVote = startCampaign(log.getTerm() + 1, VoteKind.PRE_VOTE);
       }
     }
     if (preVote != null && hasWonPreVote(preVote.grants())) {
       long gap =
-          preVote.grants().includes(Standing.LOSS_ACCEPTED)
-              ? copy.host.getRandom().nextLong(LOSS_TERM_GAP, 2 * LOSS_TERM_GAP)
+          preVote.grants().includes(RecoveryState.LOSS_ACCEPTED)
+              ? replica.host.getRandom().nextLong(LOSS_TERM_GAP, 2 * LOSS_TERM_GAP)
               : 1;
       startVote(log.getTerm() + gap, VoteKind.VOTE, now);
     }
@@ -197,16 +197,18 @@ final class Election {
     if (grants.getValue() == Quorum.NONE) {
       return false;
     }
-    if (grants.includes(Standing.LOSS_ACCEPTED)) {
-      // Empty copies must not outvote a running copy that has data.
-      return IntStream.range(0, copy.getCopyCount())
-          .allMatch(voter -> grants.hasValue(voter) || !copy.host.isConnected(voter));
+    if (grants.includes(RecoveryState.LOSS_ACCEPTED)) {
+      // Empty replicas must not outvote a running replica that has data.
+      return IntStream.range(0, replica.getReplicaCount())
+          .allMatch(voter -> grants.hasValue(voter) || !replica.host.isConnected(voter));
     }
-    // A new cluster's first election needs every copy, so the preferred one may as well win it.
-    return log.getTerm() > 0 || copy.index == 0;
+    // A new cluster's first election needs every replica, so the preferred one may as well win it.
+    return log.getTerm() > 0 || replica.index == 0;
   }
 
-  /** Requests votes while the term is being synced. This copy does not win before it is durable. */
+  /**
+   * Requests votes while the term is being synced. This replica does not win before it is durable.
+   */
   void startVote(long term, VoteKind kind, long now) {
     startTerm(term);
     votedInTerm = true;
@@ -219,32 +221,32 @@ final class Election {
   }
 
   private Campaign startCampaign(long term, VoteKind kind) {
-    VoteRequest request = new VoteRequest(term, kind, copy.incarnation, log.getLast());
-    Quorum grants = new Quorum(copy.getCopyCount());
-    for (int voter = 0; voter < copy.getCopyCount(); voter++) {
-      if (voter == copy.index) {
-        grants.set(voter, copy.getStanding(), 0);
+    VoteRequest request = new VoteRequest(term, kind, replica.incarnation, log.getLast());
+    Quorum grants = new Quorum(replica.getReplicaCount());
+    for (int voter = 0; voter < replica.getReplicaCount(); voter++) {
+      if (voter == replica.index) {
+        grants.set(voter, replica.getRecoveryState(), 0);
       } else {
-        copy.host.send(voter, request);
+        replica.host.send(voter, request);
       }
     }
     return new Campaign(request, grants);
   }
 
-  /** Describes the quorum rule, and each copy as this one last saw it. */
-  String describeCopies() {
-    int copyCount = copy.getCopyCount();
-    int majority = Quorum.getMajority(copyCount);
+  /** Describes the quorum rule, and each replica as this one last saw it. */
+  String describeReplicas() {
+    int replicaCount = replica.getReplicaCount();
+    int majority = Quorum.getMajority(replicaCount);
     String rule =
-        "a quorum is %d verified copies, or all %d with at most %d empty disks; "
-            .formatted(majority, copyCount, copyCount - majority);
-    reportedStandings.put(copy.index, copy.getStanding());
+        "a quorum is %d verified replicas, or all %d with at most %d empty disks; "
+            .formatted(majority, replicaCount, replicaCount - majority);
+    reportedRecoveryStates.put(replica.index, replica.getRecoveryState());
     StringJoiner description = new StringJoiner(", ", rule, "");
-    for (int index = 0; index < copyCount; index++) {
-      Standing standing = reportedStandings.get(index);
-      String state = standing == null ? "has not answered" : standing.description;
-      boolean reachable = index == copy.index || copy.host.isConnected(index);
-      description.add(copy.copyIds.get(index) + " " + (reachable ? state : "is unreachable"));
+    for (int index = 0; index < replicaCount; index++) {
+      RecoveryState recoveryState = reportedRecoveryStates.get(index);
+      String state = recoveryState == null ? "has not answered" : recoveryState.description;
+      boolean reachable = index == replica.index || replica.host.isConnected(index);
+      description.add(replica.replicaIds.get(index) + " " + (reachable ? state : "is unreachable"));
     }
     return description.toString();
   }

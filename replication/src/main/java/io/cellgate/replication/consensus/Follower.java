@@ -2,7 +2,7 @@ package io.cellgate.replication.consensus;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.cellgate.replication.Closure;
+import io.cellgate.replication.ClosedPosition;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.LogCorruptedException;
 import io.cellgate.replication.LogEntry;
@@ -14,7 +14,7 @@ import io.cellgate.replication.consensus.RaftMessage.Rejection;
 import io.cellgate.replication.consensus.RaftMessage.Stamp;
 import io.cellgate.replication.log.EntryLog;
 
-/** This copy's role while it follows the primary of one term. */
+/** This replica's role while it follows the primary of one term. */
 final class Follower {
   /** Appends are answered this often even while an fsync is slow, which keeps the lease alive. */
   private static final long ACKNOWLEDGEMENT_INTERVAL_NANOS = MILLISECONDS.toNanos(75);
@@ -22,7 +22,7 @@ final class Follower {
   private static final long MAX_UNSYNCED_BYTES = 2 * FollowerProgress.MAX_IN_FLIGHT_BYTES;
 
   final int primaryIndex;
-  private final LocalCopy copy;
+  private final LocalReplica replica;
   private final EntryLog log;
 
   /** The log equals the primary's through this index, in memory. */
@@ -37,11 +37,11 @@ final class Follower {
   private long requestedPosition;
   private long forwardedPosition;
   private boolean entryRequested;
-  private Closure closure = Closure.NONE;
+  private ClosedPosition closed = ClosedPosition.NONE;
 
-  Follower(LocalCopy copy, int primaryIndex) {
-    this.copy = copy;
-    this.log = copy.log;
+  Follower(LocalReplica replica, int primaryIndex) {
+    this.replica = replica;
+    this.log = replica.log;
     this.primaryIndex = primaryIndex;
   }
 
@@ -50,17 +50,17 @@ final class Follower {
     acknowledgementDue |= now >= nextAcknowledgementTime;
     commitIndex = Math.max(commitIndex, append.commitIndex());
     conditionalCommitIndex = Math.max(conditionalCommitIndex, append.conditionalCommitIndex());
-    closure = append.closure();
+    closed = append.closed();
     Proof proof = append.proof();
-    if (proof != null && proof.stamp().incarnation() == copy.incarnation) {
-      copy.addProof(proof.stamp().time(), proof.index());
+    if (proof != null && proof.stamp().incarnation() == replica.incarnation) {
+      replica.addProof(proof.stamp().time(), proof.index());
     }
     if (log.getUnsyncedBytes() > MAX_UNSYNCED_BYTES) {
       return;
     }
     if (!hasEntry(append.previousTerm(), append.previousIndex())) {
       long hintIndex = log.findLastIndex(append.previousTerm(), append.previousIndex());
-      copy.host.send(
+      replica.host.send(
           primaryIndex,
           new Rejection(log.getTerm(), append.epoch(), log.getTermAt(hintIndex), hintIndex));
       return;
@@ -82,13 +82,13 @@ final class Follower {
    * @throws LogCorruptedException if the primary lacks a committed entry, as after accepted loss
    */
   private boolean hasEntry(long term, long index) {
-    EntryId committed = copy.getCommitted();
+    EntryId committed = replica.getCommitted();
     boolean contained = log.contains(term, index);
     if (index <= committed.index()
         ? !contained || term > committed.term()
         : term < committed.term()) {
       throw new LogCorruptedException(
-          "the primary's entry %d of term %d contradicts this copy's committed %s"
+          "the primary's entry %d of term %d contradicts this replica's committed %s"
               .formatted(index, term, committed));
     }
     return contained;
@@ -98,37 +98,40 @@ final class Follower {
     // A proof is as old as the stamp that it answers, so a new stamp goes first.
     acknowledgementDue |= needsEntry;
     entryRequested |= needsEntry;
-    requestedPosition = Math.max(requestedPosition, Primary.limitRequest(position, copy.clock));
+    requestedPosition = Math.max(requestedPosition, Primary.limitRequest(position, replica.clock));
   }
 
   void poll(long now) {
     long syncedIndex = Math.min(matchIndex, log.getDurable().index());
-    Standing standing = copy.getStanding();
+    RecoveryState recoveryState = replica.getRecoveryState();
     // With an older term on disk, a restart could follow a primary that lacks what was applied.
     if (log.isTermDurable()) {
-      copy.commitThrough(Math.max(Math.min(commitIndex, matchIndex), inferCommit(syncedIndex)));
-      copy.offerClosure(closure);
+      replica.commitThrough(Math.max(Math.min(commitIndex, matchIndex), inferCommit(syncedIndex)));
+      replica.offerClosedPosition(closed);
     }
-    if (acknowledgementDue || syncedIndex > acknowledgedIndex || standing != copy.getStanding()) {
+    if (acknowledgementDue
+        || syncedIndex > acknowledgedIndex
+        || recoveryState != replica.getRecoveryState()) {
       sendAcknowledgement(syncedIndex, now);
     }
     if (entryRequested
         || requestedPosition > Math.max(forwardedPosition, log.getLast().position())) {
       forwardedPosition = requestedPosition;
-      copy.host.send(
+      replica.host.send(
           primaryIndex, new ProgressRequest(log.getTerm(), requestedPosition, entryRequested));
       entryRequested = false;
     }
   }
 
   /**
-   * Returns the index that this copy's own fsync commits, a round trip before the primary says so.
+   * Returns the index that this replica's own fsync commits, a round trip before the primary says
+   * so.
    */
   private long inferCommit(long syncedIndex) {
     long index = Math.min(conditionalCommitIndex, syncedIndex);
     boolean committed =
-        copy.isVerified()
-            && index > copy.getCommitted().index()
+        replica.isVerified()
+            && index > replica.getCommitted().index()
             && log.getTermAt(index) == log.getTerm();
     return committed ? index : 0;
   }
@@ -137,14 +140,14 @@ final class Follower {
     acknowledgementDue = false;
     acknowledgedIndex = syncedIndex;
     nextAcknowledgementTime = now + ACKNOWLEDGEMENT_INTERVAL_NANOS;
-    copy.host.send(
+    replica.host.send(
         primaryIndex,
         new Acknowledgement(
             log.getTerm(),
             syncedIndex,
             leaseTime,
-            new Stamp(copy.incarnation, now),
-            copy.getStanding(),
-            copy.isEligible()));
+            new Stamp(replica.incarnation, now),
+            replica.getRecoveryState(),
+            replica.isEligible()));
   }
 }

@@ -3,7 +3,7 @@ package io.cellgate.replication.consensus;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.cellgate.replication.Closure;
+import io.cellgate.replication.ClosedPosition;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.replication.ReplicationOptions;
 import io.cellgate.replication.consensus.BatchSchedule.Timing;
@@ -32,7 +32,7 @@ final class FollowerProgress {
   private static final long SNAPSHOT_RETRY_DELAY_NANOS = SECONDS.toNanos(1);
 
   final int index;
-  private final LocalCopy copy;
+  private final LocalReplica replica;
   private final EntryLog log;
   private final ByteWindow inFlight = new ByteWindow();
   private final RateLimiter catchUpLimiter;
@@ -53,7 +53,7 @@ final class FollowerProgress {
   private long roundTripNanos;
 
   private long notifiedCommitIndex;
-  private Closure closure = Closure.NONE;
+  private ClosedPosition closed = ClosedPosition.NONE;
 
   /** The latest stamp, with the index of the first entry after it, which may not exist yet. */
   private @Nullable Proof latestProof;
@@ -62,9 +62,9 @@ final class FollowerProgress {
   private @Nullable SnapshotTransfer snapshot;
   private long nextSnapshotTime = Long.MIN_VALUE;
 
-  FollowerProgress(LocalCopy copy, int index, ReplicationOptions options, long now) {
-    this.copy = copy;
-    this.log = copy.log;
+  FollowerProgress(LocalReplica replica, int index, ReplicationOptions options, long now) {
+    this.replica = replica;
+    this.log = replica.log;
     this.index = index;
     this.nextIndex = log.getLast().index() + 1;
     this.catchUpLimiter = new RateLimiter(options.catchUpBytesPerSecond(), now);
@@ -95,7 +95,7 @@ final class FollowerProgress {
     }
     resetNextIndex(log.findLastIndex(rejection.hintTerm(), rejection.hintIndex()) + 1);
     if (needsSnapshot() && snapshot == null && now >= nextSnapshotTime) {
-      snapshot = copy.host.sendSnapshot(index, log.getTerm());
+      snapshot = replica.host.sendSnapshot(index, log.getTerm());
     }
   }
 
@@ -109,10 +109,12 @@ final class FollowerProgress {
     return nextIndex <= log.getBase().index();
   }
 
-  /** Makes the next {@link #sendDue} send {@code newClosure}, unless the link is congested. */
-  void announceClosure(Closure newClosure, long now) {
-    closure = newClosure;
-    if (copy.host.isWritable(index)) {
+  /**
+   * Makes the next {@link #sendDue} send {@code newClosedPosition}, unless the link is congested.
+   */
+  void announceClosedPosition(ClosedPosition newClosedPosition, long now) {
+    closed = newClosedPosition;
+    if (replica.host.isWritable(index)) {
       nextHeartbeatTime = now;
     }
   }
@@ -140,7 +142,7 @@ final class FollowerProgress {
     boolean batchDue = now >= nextBatchTime;
     while (batchDue && nextIndex <= dueIndex && canSendEntries()) {
       boolean limited =
-          throttled && !log.isInMemory(nextIndex) && nextIndex <= copy.getCommitted().index();
+          throttled && !log.isInMemory(nextIndex) && nextIndex <= replica.getCommitted().index();
       if (limited && !catchUpLimiter.hasCapacity(now)) {
         break;
       }
@@ -151,7 +153,7 @@ final class FollowerProgress {
       sendAppend(entries, conditionalCommitIndex, now);
     }
     if (getCommitToNotify(conditionalCommitIndex) > notifiedCommitIndex
-        && copy.host.isWritable(index)) {
+        && replica.host.isWritable(index)) {
       nextHeartbeatTime = Math.min(nextHeartbeatTime, Math.max(now, getEarliestNotificationTime()));
     }
     if (now >= nextHeartbeatTime) {
@@ -171,17 +173,18 @@ final class FollowerProgress {
     return !hasSentAllEntries()
         && !needsSnapshot()
         && inFlight.getBytes() < MAX_IN_FLIGHT_BYTES
-        && copy.host.isWritable(index);
+        && replica.host.isWritable(index);
   }
 
   private long getCommitToNotify(long conditionalCommitIndex) {
-    return Math.min(nextIndex - 1, Math.max(copy.getCommitted().index(), conditionalCommitIndex));
+    return Math.min(
+        nextIndex - 1, Math.max(replica.getCommitted().index(), conditionalCommitIndex));
   }
 
   private void sendAppend(List<LogEntry> entries, long conditionalCommitIndex, long now) {
     promoteProof();
     long previousIndex = Math.max(nextIndex - 1, log.getBase().index());
-    copy.host.send(
+    replica.host.send(
         index,
         new Append(
             log.getTerm(),
@@ -189,9 +192,9 @@ final class FollowerProgress {
             now,
             log.getTermAt(previousIndex),
             previousIndex,
-            copy.getCommitted().index(),
+            replica.getCommitted().index(),
             conditionalCommitIndex,
-            closure,
+            closed,
             unsentProof,
             entries));
     unsentProof = null;
@@ -249,10 +252,10 @@ final class FollowerProgress {
    */
   boolean isCaughtUp(long minIndex, long now) {
     return acknowledgement != null
-        && acknowledgement.standing() == Standing.VERIFIED
+        && acknowledgement.recoveryState() == RecoveryState.VERIFIED
         && acknowledgement.matchIndex() >= minIndex
         && now < responsiveUntil
-        && copy.host.isConnected(index);
+        && replica.host.isConnected(index);
   }
 
   boolean isEligible() {

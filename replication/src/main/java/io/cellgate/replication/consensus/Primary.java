@@ -3,7 +3,7 @@ package io.cellgate.replication.consensus;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cellgate.core.position.PositionClock;
-import io.cellgate.replication.Closure;
+import io.cellgate.replication.ClosedPosition;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.replication.ReplicatedLog;
@@ -14,7 +14,7 @@ import io.cellgate.replication.log.EntryLog;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** This copy's role while it is the primary of one term. */
+/** This replica's role while it is the primary of one term. */
 final class Primary {
   /** Shorter than the followers' promise, so that it holds if clock rates differ by up to 10%. */
   private static final long USABLE_LEASE_NANOS = ReplicatedLog.LEASE_NANOS * 9 / 10;
@@ -23,7 +23,10 @@ final class Primary {
   private static final long COMMIT_STALL_NANOS = MILLISECONDS.toNanos(500);
   private static final long REQUESTED_PROGRESS_INTERVAL_NANOS = MILLISECONDS.toNanos(5);
 
-  /** Closures and snapshots reach one lease above the last commit, so entries must keep coming. */
+  /**
+   * Closed positions and snapshots reach one lease above the last commit, so entries must keep
+   * coming.
+   */
   private static final long EMPTY_ENTRY_INTERVAL_NANOS = ReplicatedLog.LEASE_NANOS * 5 / 8;
 
   private static final long MAX_REQUEST_LEAD_NANOS = MILLISECONDS.toNanos(100);
@@ -36,7 +39,7 @@ final class Primary {
 
   final long firstIndex;
   final SuccessorPolicy successorPolicy;
-  private final LocalCopy copy;
+  private final LocalReplica replica;
   private final EntryLog log;
   private final long idleIntervalNanos;
   private final List<FollowerProgress> followers;
@@ -50,26 +53,26 @@ final class Primary {
   private long commitStallTime;
   private long requestedPosition;
   private boolean entryRequested;
-  private Closure closure = Closure.NONE;
+  private ClosedPosition closed = ClosedPosition.NONE;
 
-  /** When the last entry or closure was made. */
+  /** When the last entry or closed position was made. */
   private long lastProgressTime;
 
   /** Takes the role and appends the term's first entry. */
-  Primary(LocalCopy copy, ReplicationOptions options, boolean transferred, long now) {
-    this.copy = copy;
-    this.log = copy.log;
+  Primary(LocalReplica replica, ReplicationOptions options, boolean transferred, long now) {
+    this.replica = replica;
+    this.log = replica.log;
     this.idleIntervalNanos = options.idleIntervalNanos();
     this.firstIndex = log.getLast().index() + 1;
     this.followers =
-        IntStream.range(0, copy.getCopyCount())
-            .filter(index -> index != copy.index)
-            .mapToObj(index -> new FollowerProgress(copy, index, options, now))
+        IntStream.range(0, replica.getReplicaCount())
+            .filter(index -> index != replica.index)
+            .mapToObj(index -> new FollowerProgress(replica, index, options, now))
             .toList();
-    this.successorPolicy = new SuccessorPolicy(copy, followers, options, transferred);
+    this.successorPolicy = new SuccessorPolicy(replica, followers, options, transferred);
     this.batchSchedule = new BatchSchedule(followers);
-    this.matchIndexes = new Quorum(copy.getCopyCount());
-    this.leaseTimes = new Quorum(copy.getCopyCount());
+    this.matchIndexes = new Quorum(replica.getReplicaCount());
+    this.leaseTimes = new Quorum(replica.getReplicaCount());
     this.quorumDeadline = now + QUORUM_TIMEOUT_NANOS;
     this.commitStallTime = now + COMMIT_STALL_NANOS;
     append(EMPTY_PAYLOAD, now);
@@ -77,10 +80,10 @@ final class Primary {
 
   LogEntry append(byte[] payload, long now) {
     EntryId last = log.getLast();
-    long position = Math.max(copy.clock.getPosition(), last.position()) + 1;
-    copy.clock.observe(position);
+    long position = Math.max(replica.clock.getPosition(), last.position()) + 1;
+    replica.clock.observe(position);
     LogEntry entry = new LogEntry(log.getTerm(), last.index() + 1, position, payload);
-    if (copy.getCommitted().index() == last.index()) {
+    if (replica.getCommitted().index() == last.index()) {
       commitStallTime = now + COMMIT_STALL_NANOS;
     }
     log.append(entry);
@@ -88,7 +91,7 @@ final class Primary {
     lastProgressTime = now;
     entryRequested = false;
     if (now >= nextProofTime) {
-      copy.addProof(now, entry.index());
+      replica.addProof(now, entry.index());
       nextProofTime = now + PROOF_INTERVAL_NANOS;
     }
     for (FollowerProgress follower : followers) {
@@ -106,45 +109,45 @@ final class Primary {
 
   void requestProgress(long position, boolean needsEntry) {
     entryRequested |= needsEntry;
-    requestedPosition = Math.max(requestedPosition, limitRequest(position, copy.clock));
+    requestedPosition = Math.max(requestedPosition, limitRequest(position, replica.clock));
   }
 
   void onAcknowledgement(int sender, Acknowledgement acknowledgement, long now) {
     getFollower(sender).onAcknowledgement(acknowledgement, now);
-    matchIndexes.set(sender, acknowledgement.standing(), acknowledgement.matchIndex());
-    leaseTimes.set(sender, acknowledgement.standing(), acknowledgement.leaseTime());
+    matchIndexes.set(sender, acknowledgement.recoveryState(), acknowledgement.matchIndex());
+    leaseTimes.set(sender, acknowledgement.recoveryState(), acknowledgement.leaseTime());
   }
 
   void onRejection(int sender, Rejection rejection, long now) {
     getFollower(sender).onRejection(rejection, now);
   }
 
-  private FollowerProgress getFollower(int copyIndex) {
-    return followers.get(copyIndex < copy.index ? copyIndex : copyIndex - 1);
+  private FollowerProgress getFollower(int replicaIndex) {
+    return followers.get(replicaIndex < replica.index ? replicaIndex : replicaIndex - 1);
   }
 
   /** Renews the lease, commits, and sends what is due. Returns when to be polled again. */
   long poll(long now) {
-    leaseTimes.set(copy.index, copy.getStanding(), now);
+    leaseTimes.set(replica.index, replica.getRecoveryState(), now);
     long leaseStart = leaseTimes.getValue();
     leaseExpiry = Math.max(leaseExpiry, leaseStart + USABLE_LEASE_NANOS);
     quorumDeadline = Math.max(quorumDeadline, leaseStart + QUORUM_TIMEOUT_NANOS);
 
-    matchIndexes.set(copy.index, copy.getStanding(), log.getDurable().index());
+    matchIndexes.set(replica.index, replica.getRecoveryState(), log.getDurable().index());
     long commitIndex = limitCommit(matchIndexes.getValue());
-    if (commitIndex > copy.getCommitted().index()) {
+    if (commitIndex > replica.getCommitted().index()) {
       commitStallTime = now + COMMIT_STALL_NANOS;
     }
-    copy.commitThrough(commitIndex);
+    replica.commitThrough(commitIndex);
 
     if (now >= getEmptyEntryTime()) {
       append(EMPTY_PAYLOAD, now);
-    } else if (now >= getClosureTime()) {
+    } else if (now >= getCloseTime()) {
       closePosition(now);
     }
-    copy.offerClosure(closure);
+    replica.offerClosedPosition(closed);
     batchSchedule.update(log.getLast().index(), now);
-    long deadline = Math.min(getEmptyEntryTime(), getClosureTime());
+    long deadline = Math.min(getEmptyEntryTime(), getCloseTime());
     for (FollowerProgress follower : followers) {
       long conditionalIndex =
           limitCommit(matchIndexes.getValueAssuming(follower.index, Long.MAX_VALUE));
@@ -157,7 +160,8 @@ final class Primary {
   }
 
   /**
-   * A commit also needs this copy's fsync, and counting copies only commits this term's entries.
+   * A commit also needs this replica's fsync, and counting replicas only commits this term's
+   * entries.
    */
   private long limitCommit(long quorumIndex) {
     long index = Math.min(quorumIndex, log.getDurable().index());
@@ -166,7 +170,7 @@ final class Primary {
 
   private long getEmptyEntryTime() {
     EntryId last = log.getLast();
-    long uncommittedCount = last.index() - Math.max(firstIndex, copy.getCommitted().index());
+    long uncommittedCount = last.index() - Math.max(firstIndex, replica.getCommitted().index());
     if (uncommittedCount >= MAX_UNCOMMITTED_ENTRIES_WHILE_IDLE) {
       return Long.MAX_VALUE;
     }
@@ -174,25 +178,26 @@ final class Primary {
         + (entryRequested ? REQUESTED_PROGRESS_INTERVAL_NANOS : EMPTY_ENTRY_INTERVAL_NANOS);
   }
 
-  private long getClosureTime() {
+  private long getCloseTime() {
     boolean requested =
-        requestedPosition > Math.max(closure.position(), log.getLast().position())
-            && closure.position() < getClosureLimit();
+        requestedPosition > Math.max(closed.position(), log.getLast().position())
+            && closed.position() < getClosedPositionLimit();
     return lastProgressTime + (requested ? REQUESTED_PROGRESS_INTERVAL_NANOS : idleIntervalNanos);
   }
 
   /** This primary appends above its clock, and the next one starts above this limit. */
-  private long getClosureLimit() {
+  private long getClosedPositionLimit() {
     return log.getLast().position() + ReplicatedLog.LEASE_NANOS;
   }
 
   private void closePosition(long now) {
-    closure =
-        new Closure(log.getLast().index(), Math.min(copy.clock.getPosition(), getClosureLimit()));
+    closed =
+        new ClosedPosition(
+            log.getLast().index(), Math.min(replica.clock.getPosition(), getClosedPositionLimit()));
     lastProgressTime = now;
     // After a clock jump, only an entry lets the shard catch up with the others.
-    entryRequested |= closure.position() == getClosureLimit();
-    followers.forEach(follower -> follower.announceClosure(closure, now));
+    entryRequested |= closed.position() == getClosedPositionLimit();
+    followers.forEach(follower -> follower.announceClosedPosition(closed, now));
   }
 
   /** Returns whether the newest entries wait for more to join them before they are written. */
@@ -213,13 +218,13 @@ final class Primary {
   }
 
   boolean isCommitStalled(long now) {
-    return now >= commitStallTime && copy.getCommitted().index() < log.getLast().index();
+    return now >= commitStallTime && replica.getCommitted().index() < log.getLast().index();
   }
 
-  /** Returns whether this copy's disk is stalled, and the others could commit without it. */
+  /** Returns whether this replica's disk is stalled, and the others could commit without it. */
   boolean isBlockedByOwnDisk() {
-    return copy.host.isDiskStalled()
-        && matchIndexes.getValueAssuming(copy.index, Quorum.NONE) > log.getDurable().index();
+    return replica.host.isDiskStalled()
+        && matchIndexes.getValueAssuming(replica.index, Quorum.NONE) > log.getDurable().index();
   }
 
   /** Returns the lowest index after which a running follower still needs the log. */

@@ -4,38 +4,38 @@ import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /**
- * Collects one value per copy, such as an index or a time, and applies the quorum rule: a majority
- * of verified copies, or all copies if only a minority have empty disks.
+ * Collects one value per replica, such as an index or a time, and applies the quorum rule: a
+ * majority of verified replicas, or all replicas if only a minority have empty disks.
  */
 final class Quorum {
   static final long NONE = Long.MIN_VALUE;
 
   private final long[] values;
-  private final Standing[] standings;
+  private final RecoveryState[] recoveryStates;
 
-  Quorum(int copyCount) {
-    values = new long[copyCount];
-    standings = new Standing[copyCount];
+  Quorum(int replicaCount) {
+    values = new long[replicaCount];
+    recoveryStates = new RecoveryState[replicaCount];
     Arrays.fill(values, NONE);
-    Arrays.fill(standings, Standing.EMPTY);
+    Arrays.fill(recoveryStates, RecoveryState.EMPTY);
   }
 
-  static int getMajority(int copyCount) {
-    return copyCount / 2 + 1;
+  static int getMajority(int replicaCount) {
+    return replicaCount / 2 + 1;
   }
 
-  void set(int copy, Standing standing, long value) {
-    standings[copy] = standing;
-    values[copy] = value;
+  void set(int replica, RecoveryState recoveryState, long value) {
+    recoveryStates[replica] = recoveryState;
+    values[replica] = value;
   }
 
-  boolean hasValue(int copy) {
-    return values[copy] != NONE;
+  boolean hasValue(int replica) {
+    return values[replica] != NONE;
   }
 
-  boolean includes(Standing standing) {
+  boolean includes(RecoveryState recoveryState) {
     return IntStream.range(0, values.length)
-        .anyMatch(copy -> hasValue(copy) && standings[copy] == standing);
+        .anyMatch(replica -> hasValue(replica) && recoveryStates[replica] == recoveryState);
   }
 
   /** Returns the highest value that a quorum has reached, or {@link #NONE}. */
@@ -50,13 +50,13 @@ final class Quorum {
   }
 
   /**
-   * Returns {@link #getValue} as it would be with a different value for a verified {@code copy}.
+   * Returns {@link #getValue} as it would be with a different value for a verified {@code replica}.
    */
-  long getValueAssuming(int copy, long assumedValue) {
-    long actualValue = values[copy];
-    values[copy] = assumedValue;
+  long getValueAssuming(int replica, long assumedValue) {
+    long actualValue = values[replica];
+    values[replica] = assumedValue;
     long result = getValue();
-    values[copy] = actualValue;
+    values[replica] = actualValue;
     return result;
   }
 
@@ -64,13 +64,15 @@ final class Quorum {
     int reachedCount = 0;
     int verifiedCount = 0;
     int nonEmptyCount = 0;
-    for (int copy = 0; copy < values.length; copy++) {
-      if (values[copy] >= value) {
-        Standing standing = standings[copy];
+    for (int replica = 0; replica < values.length; replica++) {
+      if (values[replica] >= value) {
+        RecoveryState recoveryState = recoveryStates[replica];
         reachedCount++;
         verifiedCount +=
-            standing == Standing.VERIFIED || standing == Standing.LOSS_ACCEPTED ? 1 : 0;
-        nonEmptyCount += standing == Standing.EMPTY ? 0 : 1;
+            recoveryState == RecoveryState.VERIFIED || recoveryState == RecoveryState.LOSS_ACCEPTED
+                ? 1
+                : 0;
+        nonEmptyCount += recoveryState == RecoveryState.EMPTY ? 0 : 1;
       }
     }
     int majority = getMajority(values.length);

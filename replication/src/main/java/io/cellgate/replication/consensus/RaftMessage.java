@@ -2,14 +2,14 @@ package io.cellgate.replication.consensus;
 
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
-import io.cellgate.replication.Closure;
+import io.cellgate.replication.ClosedPosition;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.transport.Message;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The messages between the copies of a shard. Any of them may be lost, delayed or repeated. */
+/** The messages between the replicas of a shard. Any of them may be lost, delayed or repeated. */
 public sealed interface RaftMessage extends Message {
   /** The wire tags. */
   enum Type {
@@ -19,7 +19,7 @@ public sealed interface RaftMessage extends Message {
     NEWER_TERM,
     VOTE_REQUEST,
     VOTE_RESPONSE,
-    TAKE_OVER,
+    TIMEOUT_NOW,
     PROGRESS_REQUEST
   }
 
@@ -39,7 +39,7 @@ public sealed interface RaftMessage extends Message {
               reader.readLong(),
               EntryId.readFrom(reader));
       case VOTE_RESPONSE -> VoteResponse.readFrom(term, reader);
-      case TAKE_OVER -> new TakeOver(term, EntryId.readFrom(reader));
+      case TIMEOUT_NOW -> new TimeoutNow(term, EntryId.readFrom(reader));
       case PROGRESS_REQUEST -> new ProgressRequest(term, reader.readLong(), reader.readBoolean());
     };
   }
@@ -77,7 +77,7 @@ public sealed interface RaftMessage extends Message {
       long previousIndex,
       long commitIndex,
       long conditionalCommitIndex,
-      Closure closure,
+      ClosedPosition closed,
       @Nullable Proof proof,
       List<LogEntry> entries)
       implements RaftMessage {
@@ -86,7 +86,7 @@ public sealed interface RaftMessage extends Message {
       writeHeader(writer, Type.APPEND, term).writeVarInt(epoch).writeLong(sendTime);
       writer.writeVarLong(previousTerm).writeVarLong(previousIndex);
       writer.writeVarLong(commitIndex).writeVarLong(conditionalCommitIndex);
-      writer.writeVarLong(closure.index()).writeLong(closure.position());
+      writer.writeVarLong(closed.index()).writeLong(closed.position());
       writer.writeBoolean(proof != null);
       if (proof != null) {
         proof.stamp().writeTo(writer);
@@ -104,7 +104,7 @@ public sealed interface RaftMessage extends Message {
           reader.readVarLong(),
           reader.readVarLong(),
           reader.readVarLong(),
-          new Closure(reader.readVarLong(), reader.readLong()),
+          new ClosedPosition(reader.readVarLong(), reader.readLong()),
           reader.readBoolean() ? new Proof(Stamp.readFrom(reader), reader.readVarLong()) : null,
           reader.readList(LogEntry::readFrom));
     }
@@ -118,13 +118,18 @@ public sealed interface RaftMessage extends Message {
    * @param eligible whether the follower is willing to become primary
    */
   record Acknowledgement(
-      long term, long matchIndex, long leaseTime, Stamp stamp, Standing standing, boolean eligible)
+      long term,
+      long matchIndex,
+      long leaseTime,
+      Stamp stamp,
+      RecoveryState recoveryState,
+      boolean eligible)
       implements RaftMessage {
     @Override
     public void writeTo(ByteWriter writer) {
       writeHeader(writer, Type.ACKNOWLEDGEMENT, term).writeVarLong(matchIndex).writeLong(leaseTime);
       stamp.writeTo(writer);
-      writer.writeEnum(standing).writeBoolean(eligible);
+      writer.writeEnum(recoveryState).writeBoolean(eligible);
     }
 
     static Acknowledgement readFrom(long term, ByteReader reader) {
@@ -133,7 +138,7 @@ public sealed interface RaftMessage extends Message {
           reader.readVarLong(),
           reader.readLong(),
           Stamp.readFrom(reader),
-          reader.readEnum(Standing.values()),
+          reader.readEnum(RecoveryState.values()),
           reader.readBoolean());
     }
   }
@@ -175,12 +180,12 @@ public sealed interface RaftMessage extends Message {
   }
 
   /** Answers {@code request}. {@code term} is the voter's. */
-  record VoteResponse(long term, VoteRequest request, boolean granted, Standing standing)
+  record VoteResponse(long term, VoteRequest request, boolean granted, RecoveryState recoveryState)
       implements RaftMessage {
     @Override
     public void writeTo(ByteWriter writer) {
       request.writeTo(writeHeader(writer, Type.VOTE_RESPONSE, term));
-      writer.writeBoolean(granted).writeEnum(standing);
+      writer.writeBoolean(granted).writeEnum(recoveryState);
     }
 
     static VoteResponse readFrom(long term, ByteReader reader) {
@@ -188,17 +193,17 @@ public sealed interface RaftMessage extends Message {
           term,
           (VoteRequest) RaftMessage.readFrom(reader),
           reader.readBoolean(),
-          reader.readEnum(Standing.values()));
+          reader.readEnum(RecoveryState.values()));
     }
   }
 
   /**
    * The primary of {@code term} has stepped down at {@code last}; the recipient is to succeed it.
    */
-  record TakeOver(long term, EntryId last) implements RaftMessage {
+  record TimeoutNow(long term, EntryId last) implements RaftMessage {
     @Override
     public void writeTo(ByteWriter writer) {
-      last.writeTo(writeHeader(writer, Type.TAKE_OVER, term));
+      last.writeTo(writeHeader(writer, Type.TIMEOUT_NOW, term));
     }
   }
 

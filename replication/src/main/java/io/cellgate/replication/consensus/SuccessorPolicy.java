@@ -12,16 +12,18 @@ final class SuccessorPolicy {
   private static final long CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
   private static final long REQUEST_TIMEOUT_NANOS = SECONDS.toNanos(5);
 
-  /** A site's only copy wins an election if its log is longest, and leaves that site no replica. */
-  private static final long ONLY_COPY_FAILBACK_DELAY_NANOS = SECONDS.toNanos(2);
+  /**
+   * A site's only replica wins an election if its log is longest, and leaves that site no replica.
+   */
+  private static final long ONLY_REPLICA_FAILBACK_DELAY_NANOS = SECONDS.toNanos(2);
 
   private static final long NEVER = Long.MAX_VALUE;
 
-  private final LocalCopy copy;
+  private final LocalReplica replica;
   private final List<FollowerProgress> followers;
   private final long failbackDelayNanos;
 
-  /** Per copy, when it will have been caught up for the failback delay. */
+  /** Per replica, when it will have been caught up for the failback delay. */
   private final long[] failbackTimes;
 
   private long nextCheckTime = Long.MIN_VALUE;
@@ -31,48 +33,48 @@ final class SuccessorPolicy {
 
   private long nextRequiredIndex;
   private int ineligibleCheckCount;
-  private int requestedCopy = -1;
+  private int requestedReplica = -1;
   private long requestDeadline = Long.MIN_VALUE;
 
   SuccessorPolicy(
-      LocalCopy copy,
+      LocalReplica replica,
       List<FollowerProgress> followers,
       ReplicationOptions options,
       boolean transferred) {
-    this.copy = copy;
+    this.replica = replica;
     this.followers = followers;
     // The random part spreads the transfers of many shards after a site returns.
     long delay =
-        !transferred && copy.host.isOnlyCopyInSite()
-            ? ONLY_COPY_FAILBACK_DELAY_NANOS
+        !transferred && replica.host.isOnlyReplicaInSite()
+            ? ONLY_REPLICA_FAILBACK_DELAY_NANOS
             : options.failbackDelayNanos();
-    this.failbackDelayNanos = delay + copy.host.getRandom().nextLong(delay / 2 + 1);
-    this.failbackTimes = new long[copy.getCopyCount()];
+    this.failbackDelayNanos = delay + replica.host.getRandom().nextLong(delay / 2 + 1);
+    this.failbackTimes = new long[replica.getReplicaCount()];
     Arrays.fill(failbackTimes, NEVER);
-    this.requiredIndex = copy.log.getLast().index() + 1;
+    this.requiredIndex = replica.log.getLast().index() + 1;
     this.nextRequiredIndex = requiredIndex;
   }
 
-  void requestTransfer(int copyIndex, long now) {
-    requestedCopy = copyIndex;
+  void requestTransfer(int replicaIndex, long now) {
+    requestedReplica = replicaIndex;
     requestDeadline = now + REQUEST_TIMEOUT_NANOS;
   }
 
   /**
-   * Returns the copy that should take over now, or -1.
+   * Returns the replica that should take over now, or -1.
    *
-   * @param steppingDown whether this copy gives up the role in any case
+   * @param steppingDown whether this replica gives up the role in any case
    */
   int chooseSuccessor(boolean steppingDown, long now) {
     if (now >= nextCheckTime) {
       checkFollowers(now);
     }
-    boolean leaving = steppingDown || copy.isDraining() || ineligibleCheckCount > 1;
+    boolean leaving = steppingDown || replica.isDraining() || ineligibleCheckCount > 1;
     boolean requested = now < requestDeadline && !steppingDown;
     for (FollowerProgress follower : followers) {
       if (follower.isCaughtUp(requiredIndex, now)
-          && (requested ? follower.index == requestedCopy : follower.isEligible())) {
-        boolean failback = follower.index < copy.index && now >= failbackTimes[follower.index];
+          && (requested ? follower.index == requestedReplica : follower.isEligible())) {
+        boolean failback = follower.index < replica.index && now >= failbackTimes[follower.index];
         return (requested || leaving || failback) && follower.hasSentAllEntries()
             ? follower.index
             : -1;
@@ -84,8 +86,8 @@ final class SuccessorPolicy {
   private void checkFollowers(long now) {
     nextCheckTime = now + CHECK_INTERVAL_NANOS;
     requiredIndex = nextRequiredIndex;
-    nextRequiredIndex = Math.max(requiredIndex, copy.getCommitted().index());
-    ineligibleCheckCount = copy.isEligible() ? 0 : ineligibleCheckCount + 1;
+    nextRequiredIndex = Math.max(requiredIndex, replica.getCommitted().index());
+    ineligibleCheckCount = replica.isEligible() ? 0 : ineligibleCheckCount + 1;
     for (FollowerProgress follower : followers) {
       failbackTimes[follower.index] =
           follower.isEligible() && follower.isCaughtUp(requiredIndex, now)

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 
 /** A {@link Disk} on a directory of the file system. */
 public final class FileSystemDisk implements Disk {
-  /** The JDK copies heap arrays through a per-thread direct buffer as large as the transfer. */
+  /** The JDK replicas heap arrays through a per-thread direct buffer as large as the transfer. */
   private static final int MAX_TRANSFER_BYTES = 256 << 10;
 
   private final Path directory;

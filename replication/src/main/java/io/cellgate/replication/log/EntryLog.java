@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class EntryLog {
   private static final int MAX_WRITE_BYTES = 1 << 20;
 
-  /** How much more log than usual is kept for a copy that is catching up. */
+  /** How much more log than usual is kept for a replica that is catching up. */
   private static final int CATCH_UP_RETENTION_FACTOR = 16;
 
   /**
@@ -228,7 +228,7 @@ public final class EntryLog {
    * Releases old segments.
    *
    * @param storedIndex the state machine holds everything through this index durably
-   * @param neededIndex another copy is catching up from this index
+   * @param neededIndex another replica is catching up from this index
    */
   public void compact(long storedIndex, long neededIndex) {
     long maxIndex = Math.min(storedIndex, durable.index());

@@ -4,10 +4,10 @@ import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 
 /**
- * What a copy persists besides entries. There is no vote: a restarted copy never votes in the term
- * that it recovers.
+ * What a replica persists besides entries. There is no vote: a restarted replica never votes in the
+ * term that it recovers.
  *
- * @param initialized false from a start on an empty disk until the copy is first verified
+ * @param initialized false from a start on an empty disk until the replica is first verified
  */
 public record HardState(long term, boolean initialized) {
   void writeTo(ByteWriter writer) {

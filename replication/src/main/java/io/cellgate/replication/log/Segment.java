@@ -52,7 +52,7 @@ final class Segment {
   /**
    * Reads the intact frames, and passes their entries to {@code visitor}.
    *
-   * @throws LogCorruptedException if an intact frame follows a damaged one
+   * @throws LogCorruptedException if an intact frame follows a corrupted one
    */
   void recover(Consumer<LogEntry> visitor) throws IOException {
     byte[] bytes = file.read(0, Math.toIntExact(file.getSize()));
@@ -66,7 +66,7 @@ final class Segment {
     }
     for (int offset = (int) size + 1; offset < bytes.length; offset++) {
       if (Frames.decode(header.salt() + offset, bytes, offset) != null) {
-        throw describeDamage(size);
+        throw describeCorruption(size);
       }
     }
   }
@@ -121,7 +121,7 @@ final class Segment {
     for (int offset = 0; offset < length; ) {
       ByteReader body = Frames.decode(header.salt() + start + offset, bytes, offset);
       if (body == null) {
-        throw describeDamage(start + offset);
+        throw describeCorruption(start + offset);
       }
       HardState.readFrom(body);
       entries.addAll(body.readList(LogEntry::readFrom));
@@ -131,9 +131,9 @@ final class Segment {
     return entries;
   }
 
-  private LogCorruptedException describeDamage(long offset) {
+  private LogCorruptedException describeCorruption(long offset) {
     return new LogCorruptedException(
-        "log segment %s has a damaged frame at offset %d".formatted(name, offset));
+        "log segment %s has a corrupted frame at offset %d".formatted(name, offset));
   }
 
   long getSize() {

@@ -82,7 +82,7 @@ public final class SegmentedLog {
       boolean tornCreation = newest && file.getSize() <= SegmentHeader.MAX_BYTES;
       file.close();
       if (!tornCreation) {
-        throw new LogCorruptedException("log segment " + name + " has a damaged header");
+        throw new LogCorruptedException("log segment " + name + " has a corrupted header");
       }
       disk.deleteFile(name);
       disk.syncDirectory();

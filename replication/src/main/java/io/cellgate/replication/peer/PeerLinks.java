@@ -17,9 +17,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One connection to each other copy of the shard, kept open so that an election pays no handshake.
- * The copy with the lower index dials. Every message starts with the protocol version, and each end
- * greets the other with the version alone.
+ * One connection to each other replica of the shard, kept open so that an election pays no
+ * handshake. The replica with the lower index dials. Every message starts with the protocol
+ * version, and each end greets the other with the version alone.
  */
 public final class PeerLinks {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerLinks.class);
@@ -27,7 +27,7 @@ public final class PeerLinks {
   private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(25);
   private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(400);
 
-  /** Receives a message from the copy {@code sender}. */
+  /** Receives a message from the replica {@code sender}. */
   @FunctionalInterface
   public interface Receiver {
     void onMessage(int sender, RaftMessage message);
@@ -42,61 +42,61 @@ public final class PeerLinks {
   }
 
   private final ReplicationEnvironment environment;
-  private final List<String> copyIds;
+  private final List<String> replicaIds;
   private final Receiver receiver;
   private final @Nullable Connection[] established;
 
   public PeerLinks(ReplicationEnvironment environment, Receiver receiver) {
     this.environment = environment;
-    this.copyIds = environment.getCopyIds();
+    this.replicaIds = environment.getReplicaIds();
     this.receiver = receiver;
-    this.established = new Connection[copyIds.size()];
+    this.established = new Connection[replicaIds.size()];
   }
 
   public void start() {
     environment.network().listen(Service.REPLICATION, this::acceptConnection);
-    for (int copy = environment.getCopyIndex() + 1; copy < copyIds.size(); copy++) {
-      connectToCopy(copy, MIN_BACKOFF_NANOS);
+    for (int replica = environment.getReplicaIndex() + 1; replica < replicaIds.size(); replica++) {
+      connectToReplica(replica, MIN_BACKOFF_NANOS);
     }
   }
 
-  public boolean isConnected(int copy) {
-    return established[copy] != null;
+  public boolean isConnected(int replica) {
+    return established[replica] != null;
   }
 
-  public boolean isWritable(int copy) {
-    Connection connection = established[copy];
+  public boolean isWritable(int replica) {
+    Connection connection = established[replica];
     return connection != null && connection.isWritable();
   }
 
-  public void send(int copy, RaftMessage message) {
-    Connection connection = established[copy];
+  public void send(int replica, RaftMessage message) {
+    Connection connection = established[replica];
     if (connection != null) {
       connection.send(new Envelope(environment.clock().getPosition(), message));
     }
   }
 
   private Connection.Handler acceptConnection(Connection connection) {
-    Link link = new Link(copyIds.indexOf(connection.getPeerId()), MIN_BACKOFF_NANOS);
+    Link link = new Link(replicaIds.indexOf(connection.getPeerId()), MIN_BACKOFF_NANOS);
     link.open(connection);
     return link;
   }
 
-  private void connectToCopy(int copy, long backoffNanos) {
-    Link link = new Link(copy, backoffNanos);
-    link.open(environment.network().connect(copyIds.get(copy), Service.REPLICATION, link));
+  private void connectToReplica(int replica, long backoffNanos) {
+    Link link = new Link(replica, backoffNanos);
+    link.open(environment.network().connect(replicaIds.get(replica), Service.REPLICATION, link));
   }
 
   private final class Link implements Connection.Handler {
-    /** The peer's index, or -1 if it is not a copy of this shard. */
-    private final int copy;
+    /** The peer's index, or -1 if it is not a replica of this shard. */
+    private final int replica;
 
     private long backoffNanos;
     private @Nullable Connection connection;
     private boolean greeted;
 
-    Link(int copy, long backoffNanos) {
-      this.copy = copy;
+    Link(int replica, long backoffNanos) {
+      this.replica = replica;
       this.backoffNanos = backoffNanos;
     }
 
@@ -113,41 +113,43 @@ public final class PeerLinks {
         establishConnection(requireNonNull(connection), version);
       } else if (isCurrent() && message.getRemaining() > 0) {
         environment.clock().observe(message.readLong());
-        receiver.onMessage(copy, RaftMessage.readFrom(message));
+        receiver.onMessage(replica, RaftMessage.readFrom(message));
       }
     }
 
     private void establishConnection(Connection greeting, int version) {
-      if (copy < 0 || version != PROTOCOL_VERSION) {
+      if (replica < 0 || version != PROTOCOL_VERSION) {
         LOGGER.warn(
             "Refusing {} with replication protocol {}: expected one of {} with protocol {}",
             greeting.getPeerId(),
             version,
-            copyIds,
+            replicaIds,
             PROTOCOL_VERSION);
         greeting.close();
         return;
       }
-      Connection replaced = established[copy];
+      Connection replaced = established[replica];
       if (replaced != null) {
         replaced.close();
       }
-      established[copy] = greeting;
+      established[replica] = greeting;
       backoffNanos = MIN_BACKOFF_NANOS;
     }
 
     private boolean isCurrent() {
-      return copy >= 0 && Objects.equals(established[copy], connection);
+      return replica >= 0 && Objects.equals(established[replica], connection);
     }
 
     @Override
     public void onClose() {
       if (isCurrent()) {
-        established[copy] = null;
+        established[replica] = null;
       }
-      if (copy > environment.getCopyIndex()) {
+      if (replica > environment.getReplicaIndex()) {
         long nextBackoffNanos = Math.min(MAX_BACKOFF_NANOS, 2 * backoffNanos);
-        environment.loop().schedule(backoffNanos, () -> connectToCopy(copy, nextBackoffNanos));
+        environment
+            .loop()
+            .schedule(backoffNanos, () -> connectToReplica(replica, nextBackoffNanos));
       }
     }
   }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Receives one image at a time from a {@link SnapshotSender}, and installs it. */
 public final class SnapshotReceiver {
-  private final List<String> copyIds;
+  private final List<String> replicaIds;
   private final SnapshotStore store;
   private final BiPredicate<Long, EntryId> acceptsSnapshot;
   private final Consumer<EntryId> onInstalled;
@@ -26,11 +26,11 @@ public final class SnapshotReceiver {
    *     and just before the installation
    */
   public SnapshotReceiver(
-      List<String> copyIds,
+      List<String> replicaIds,
       SnapshotStore store,
       BiPredicate<Long, EntryId> acceptsSnapshot,
       Consumer<EntryId> onInstalled) {
-    this.copyIds = copyIds;
+    this.replicaIds = replicaIds;
     this.store = store;
     this.acceptsSnapshot = acceptsSnapshot;
     this.onInstalled = onInstalled;
@@ -72,7 +72,7 @@ public final class SnapshotReceiver {
       term = offerTerm;
       last = offerLast;
       if (active != null
-          || !copyIds.contains(connection.getPeerId())
+          || !replicaIds.contains(connection.getPeerId())
           || !acceptsSnapshot.test(term, last)) {
         closeTransfer();
         return;

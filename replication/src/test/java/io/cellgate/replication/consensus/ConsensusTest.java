@@ -2,7 +2,7 @@ package io.cellgate.replication.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cellgate.replication.Closure;
+import io.cellgate.replication.ClosedPosition;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.replication.ReplicatedLog;
 import io.cellgate.replication.consensus.RaftMessage.Acknowledgement;
@@ -23,11 +23,11 @@ import org.junit.jupiter.api.io.TempDir;
 /** The rules whose violation needs an interleaving too rare for random faults to find. */
 final class ConsensusTest {
   @TempDir Path directory;
-  private ScriptedCopy node;
+  private ScriptedReplica node;
 
   @BeforeEach
-  void createCopy() throws IOException {
-    node = new ScriptedCopy(directory.resolve("verified"), /* verified= */ true);
+  void createReplica() throws IOException {
+    node = new ScriptedReplica(directory.resolve("verified"), /* verified= */ true);
   }
 
   /** Delivers a whole log, whose entries have {@code entryTerms}, from the primary of a term. */
@@ -39,18 +39,19 @@ final class ConsensusTest {
             .toList();
     node.receive(
         1,
-        new Append(term, 0, 0, 0, 0, commitIndex, conditionalIndex, Closure.NONE, proof, entries));
+        new Append(
+            term, 0, 0, 0, 0, commitIndex, conditionalIndex, ClosedPosition.NONE, proof, entries));
   }
 
   private Proof createProof(long index) {
-    return new Proof(new Stamp(node.copy.incarnation, 0), index);
+    return new Proof(new Stamp(node.replica.incarnation, 0), index);
   }
 
   private void grantVotes() {
     VoteRequest request = node.takeSent(VoteRequest.class).getLast();
     long voterTerm = node.log.getTerm();
     for (int voter = 1; voter <= 2; voter++) {
-      node.receive(voter, new VoteResponse(voterTerm, request, true, Standing.VERIFIED));
+      node.receive(voter, new VoteResponse(voterTerm, request, true, RecoveryState.VERIFIED));
     }
   }
 
@@ -72,7 +73,7 @@ final class ConsensusTest {
       node.receive(
           sender,
           new Acknowledgement(
-              3, matchIndex, node.nanoTime(), new Stamp(0, 0), Standing.VERIFIED, false));
+              3, matchIndex, node.nanoTime(), new Stamp(0, 0), RecoveryState.VERIFIED, false));
     }
   }
 
@@ -81,7 +82,7 @@ final class ConsensusTest {
   }
 
   private long getCommittedIndex() {
-    return node.copy.getCommitted().index();
+    return node.replica.getCommitted().index();
   }
 
   @Test
@@ -123,7 +124,7 @@ final class ConsensusTest {
   }
 
   @Test
-  void copyDoesNotVoteInATermWhosePrimaryItHasSeen() {
+  void replicaDoesNotVoteInATermWhosePrimaryItHasSeen() {
     receiveLog(5, 0, 0, null);
     node.syncLog();
     node.advanceMillis(810);
@@ -153,7 +154,7 @@ final class ConsensusTest {
 
   @Test
   void proofForAnEarlierProcessOrAReplacedEntryIsIgnored() {
-    receiveLog(2, 1, 0, new Proof(new Stamp(node.copy.incarnation + 1, 0), 1), 2);
+    receiveLog(2, 1, 0, new Proof(new Stamp(node.replica.incarnation + 1, 0), 1), 2);
     node.syncLog();
     receiveLog(2, 1, 0, createProof(2), 2, 2);
     receiveLog(3, 2, 0, null, 2, 3);
@@ -163,8 +164,8 @@ final class ConsensusTest {
   }
 
   @Test
-  void copyIsVerifiedOnlyOnceAProvenEntryIsCommittedWithoutItAndSynced() throws IOException {
-    node = new ScriptedCopy(directory.resolve("unverified"), /* verified= */ false);
+  void replicaIsVerifiedOnlyOnceAProvenEntryIsCommittedWithoutItAndSynced() throws IOException {
+    node = new ScriptedReplica(directory.resolve("unverified"), /* verified= */ false);
     receiveLog(2, 0, 1, createProof(1), 2);
     node.syncLog();
     assertThat(getCommittedIndex()).isZero();
@@ -172,8 +173,8 @@ final class ConsensusTest {
     node.syncLog();
     receiveLog(3, 2, 0, createProof(2), 2, 3);
     assertThat(node.provenIndexes).containsExactly(2L);
-    assertThat(node.copy.isVerified()).isFalse();
+    assertThat(node.replica.isVerified()).isFalse();
     node.syncLog();
-    assertThat(node.copy.isVerified()).isTrue();
+    assertThat(node.replica.isVerified()).isTrue();
   }
 }

@@ -127,13 +127,13 @@ final class EntryLogTest {
   }
 
   @Test
-  void damageBeforeTheLastFrameIsReportedAtStartAndOnRead() throws IOException {
+  void corruptionBeforeTheLastFrameIsReportedAtStartAndOnRead() throws IOException {
     appendThrough(1, 20);
     corruptFile(listSegments().getLast(), "entry 3");
     assertThatThrownBy(() -> log.getEntry(3)).isInstanceOf(LogCorruptedException.class);
     assertThatThrownBy(() -> reopenLog(EntryId.NONE))
         .isInstanceOf(LogCorruptedException.class)
-        .hasMessageContaining("damaged frame");
+        .hasMessageContaining("corrupted frame");
   }
 
   @Test
@@ -178,7 +178,7 @@ final class EntryLogTest {
   }
 
   @Test
-  void logOfAnotherShardIsRefusedAndNotCalledDamaged() throws IOException {
+  void logOfAnotherShardIsRefusedAndNotCalledCorrupted() throws IOException {
     SegmentedLog other =
         new SegmentedLog(new FileSystemDisk(directory), new LogIdentity(7, 1), 1000, 1);
     assertThatThrownBy(() -> other.recover(new HardState(0, false)))

@@ -109,7 +109,7 @@ final class ChangeIndex {
             ? Math.min(previous.start(), previous.end())
             : changes.start();
     // Published after the table's updates. The end may be lower than before: the floor holds only
-    // where its own copy had no doubt.
+    // where its own replica had no doubt.
     shards.get(shard).window =
         new Window(start, changes.end(), changes.freshnessFloor(), expiryNanoTime, recentChanges);
   }

@@ -58,7 +58,7 @@ public final class ClusterClient implements Cluster {
     this.metrics = ClientMetrics.register(monitor.getCounters());
     // Calls to the old primary then move to its successor without the connection's timeout.
     monitor.addFailoverListener(
-        (shard, copyIndex) -> loop.execute(() -> getLinks(shard).getLink(copyIndex).close()));
+        (shard, replicaIndex) -> loop.execute(() -> getLinks(shard).getLink(replicaIndex).close()));
   }
 
   @Override
@@ -91,11 +91,12 @@ public final class ClusterClient implements Cluster {
 
   @Override
   public void getLogIndexes(long position, Callback<List<Long>> callback) {
-    CopyCall.Target target = new CopyCall.Target(position, Request.Pin.UNCHECKED, loop.nanoTime());
+    ReplicaCall.Target target =
+        new ReplicaCall.Target(position, Request.ReadOptions.UNCHECKED, loop.nanoTime());
     ReplyCollector.collect(
         getShardCount(),
         (shard, onReply) ->
-            new CopyCall(
+            new ReplicaCall(
                     this,
                     shard,
                     target,
@@ -119,12 +120,12 @@ public final class ClusterClient implements Cluster {
   }
 
   @Override
-  public @Nullable String findCopyId(int shard, boolean primary) {
-    int copyIndex =
+  public @Nullable String findReplicaId(int shard, boolean primary) {
+    int replicaIndex =
         primary
             ? monitor.getRoute(shard).primaryIndex()
-            : getLinks(shard).chooseCopy(monitor.getSiteCut(), 0);
-    return copyIndex < 0 ? null : getLinks(shard).getLink(copyIndex).getNodeId();
+            : getLinks(shard).chooseReplica(monitor.getSiteCut(), 0);
+    return replicaIndex < 0 ? null : getLinks(shard).getLink(replicaIndex).getNodeId();
   }
 
   @Override
@@ -149,17 +150,19 @@ public final class ClusterClient implements Cluster {
   }
 
   /**
-   * Returns whether reports arrive but show no usable copy of {@code shard}, so waiting is futile.
+   * Returns whether reports arrive but show no usable replica of {@code shard}, so waiting is
+   * futile.
    */
   boolean isUnreadable(int shard) {
     return monitor.hasAllReports()
-        && monitor.getRoute(shard).copies().stream().allMatch(ShardRoute.Copy.UNUSABLE::equals);
+        && monitor.getRoute(shard).replicas().stream()
+            .allMatch(ShardRoute.Replica.UNUSABLE::equals);
   }
 
-  void recordRead(int shard, int copyIndex) {
-    if (copyIndex == monitor.getRoute(shard).primaryIndex()) {
+  void recordRead(int shard, int replicaIndex) {
+    if (replicaIndex == monitor.getRoute(shard).primaryIndex()) {
       metrics.primaryReads().increment();
-    } else if (getLinks(shard).isLocal(copyIndex)) {
+    } else if (getLinks(shard).isLocal(replicaIndex)) {
       metrics.localReplicaReads().increment();
     } else {
       metrics.remoteReplicaReads().increment();

@@ -10,7 +10,7 @@ import io.cellgate.core.topology.RouterSpec;
 import io.cellgate.core.topology.Topology;
 import io.cellgate.router.cluster.ShardRoute.Rank;
 import io.cellgate.transport.Network;
-import io.cellgate.transport.protocol.CopyReport;
+import io.cellgate.transport.protocol.ReplicaReport;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
@@ -26,7 +26,7 @@ public final class ClusterMonitor {
 
   private static final long UPDATE_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
 
-  /** Trackers publish only new reports, so a starting router learns of the copies one by one. */
+  /** Trackers publish only new reports, so a starting router learns of the replicas one by one. */
   private static final long FIRST_REPORTS_NANOS = MILLISECONDS.toNanos(1000);
 
   private static final long MIN_PAUSE_NANOS = MILLISECONDS.toNanos(1000);
@@ -36,7 +36,7 @@ public final class ClusterMonitor {
   /** Runs on the monitor's loop when a silent primary has a successor. */
   @FunctionalInterface
   interface FailoverListener {
-    void onPrimaryReplaced(int shard, int copyIndex);
+    void onPrimaryReplaced(int shard, int replicaIndex);
   }
 
   private final Topology topology;
@@ -45,7 +45,7 @@ public final class ClusterMonitor {
   private final PositionClock clock;
   private final Counters counters;
   private final List<ShardHealth> shards;
-  private final int[] copyIndexByNode;
+  private final int[] replicaIndexByNode;
   private final @Nullable SiteTracker tracker;
   private final List<FailoverListener> failoverListeners = new CopyOnWriteArrayList<>();
   private final RecoveryDetector recoveryDetector;
@@ -74,11 +74,11 @@ public final class ClusterMonitor {
     this.shards =
         IntStream.range(0, topology.getShardCount())
             .mapToObj(
-                shard -> new ShardHealth(topology.getCopies(shard), spec.site(), loop.nanoTime()))
+                shard -> new ShardHealth(topology.getReplicas(shard), spec.site(), loop.nanoTime()))
             .toList();
-    this.copyIndexByNode =
+    this.replicaIndexByNode =
         topology.getNodes().stream()
-            .mapToInt(node -> topology.getCopies(node.shard()).indexOf(node))
+            .mapToInt(node -> topology.getReplicas(node.shard()).indexOf(node))
             .toArray();
     this.routes = computeRoutes();
     this.recoveryDetector = new RecoveryDetector(topology, spec.site(), loop.nanoTime());
@@ -109,14 +109,14 @@ public final class ClusterMonitor {
             .map(route ->
                 new RouterStatus.Shard(
                     route.primaryIndex(),
-                    route.copies().stream().map(ShardRoute.Copy::closedPosition).toList()))
+                    route.replicas().stream().map(ShardRoute.Replica::closedPosition).toList()))
             .toList();
-    List<String> avoidedCopyIds =
-        IntStream.range(0, copyIndexByNode.length)
-            .filter(this::isAvoidedLocalCopy)
+    List<String> avoidedReplicaIds =
+        IntStream.range(0, replicaIndexByNode.length)
+            .filter(this::isAvoidedLocalReplica)
             .mapToObj(nodeIndex -> topology.getNodes().get(nodeIndex).id())
             .toList();
-    return new RouterStatus(cut, clock.getPosition() - cut, statuses, avoidedCopyIds);
+    return new RouterStatus(cut, clock.getPosition() - cut, statuses, avoidedReplicaIds);
   }
 
   /** Injects a fault: RESOLVE follows a decision only after {@code delayNanos}. 0 removes it. */
@@ -137,7 +137,7 @@ public final class ClusterMonitor {
     return siteCut;
   }
 
-  /** Returns whether reports have arrived for so long that every running copy has sent one. */
+  /** Returns whether reports have arrived for so long that every running replica has sent one. */
   boolean hasAllReports() {
     return hasAllReports;
   }
@@ -166,16 +166,16 @@ public final class ClusterMonitor {
     return counters;
   }
 
-  private boolean isAvoidedLocalCopy(int nodeIndex) {
+  private boolean isAvoidedLocalReplica(int nodeIndex) {
     NodeSpec node = topology.getNodes().get(nodeIndex);
-    Rank rank = getRoute(node.shard()).copies().get(copyIndexByNode[nodeIndex]).rankIfBehind();
+    Rank rank = getRoute(node.shard()).replicas().get(replicaIndexByNode[nodeIndex]).rankIfBehind();
     return node.site().equals(spec.site()) && !rank.isBetterThan(Rank.LAGGING);
   }
 
-  private void recordReport(int nodeIndex, CopyReport report) {
+  private void recordReport(int nodeIndex, ReplicaReport report) {
     shards
         .get(topology.getNodes().get(nodeIndex).shard())
-        .record(copyIndexByNode[nodeIndex], report, loop.nanoTime());
+        .record(replicaIndexByNode[nodeIndex], report, loop.nanoTime());
   }
 
   private void updateRoutes() {
@@ -189,12 +189,15 @@ public final class ClusterMonitor {
       tracker.publish();
       if (updateCount++ % UPDATES_PER_BROADCAST == 0) {
         tracker.broadcastProgress(
-            shards.stream().mapToLong(ShardHealth::getResolvedOnAnyCopy).min().orElseThrow());
+            shards.stream().mapToLong(ShardHealth::getResolvedOnAnyReplica).min().orElseThrow());
       }
     }
   }
 
-  /** After a pause of this process every copy looks silent, so it starts again as a new router. */
+  /**
+   * After a pause of this process every replica looks unresponsive, so it starts again as a new
+   * router.
+   */
   private void updateHasAllReports() {
     long now = loop.nanoTime();
     if (siteCut == 0 || now - lastUpdateNanoTime > MIN_PAUSE_NANOS) {
@@ -207,10 +210,10 @@ public final class ClusterMonitor {
   private void reportFailovers() {
     long now = loop.nanoTime();
     for (int shard = 0; shard < shards.size(); shard++) {
-      int copyIndex = shards.get(shard).pollReplacedPrimary(getRoute(shard), now);
-      if (copyIndex >= 0) {
+      int replicaIndex = shards.get(shard).pollReplacedPrimary(getRoute(shard), now);
+      if (replicaIndex >= 0) {
         for (FailoverListener listener : failoverListeners) {
-          listener.onPrimaryReplaced(shard, copyIndex);
+          listener.onPrimaryReplaced(shard, replicaIndex);
         }
       }
     }

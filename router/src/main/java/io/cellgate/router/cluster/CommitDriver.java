@@ -9,8 +9,8 @@ import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.shard.ShardRequest;
-import io.cellgate.transport.protocol.CommitTally;
 import io.cellgate.transport.protocol.NodeLink;
+import io.cellgate.transport.protocol.PrepareVotes;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Reply.Outcome;
 import io.cellgate.transport.protocol.Request;
@@ -34,7 +34,7 @@ final class CommitDriver {
   private final ClusterClient client;
   private final TransactionId commitId;
   private final List<Integer> shards;
-  private final CommitTally tally;
+  private final PrepareVotes votes;
   private final Map<Integer, NodeLink> outstanding = new HashMap<>();
   private final long startNanoTime;
   private @Nullable Callback<Outcome> callback;
@@ -50,7 +50,7 @@ final class CommitDriver {
     this.client = client;
     this.commitId = commitId;
     this.shards = shards;
-    this.tally = new CommitTally(shards);
+    this.votes = new PrepareVotes(shards);
     this.startNanoTime = client.getLoop().nanoTime();
     this.callback = callback;
   }
@@ -62,7 +62,7 @@ final class CommitDriver {
           requireNonNull(participant.link),
           new Request.Commit(owner, commitId, participant.firstDiscardedBatch, shards));
     }
-    timer = client.getLoop().schedule(CHECK_INTERVAL_NANOS, this::inquire);
+    timer = client.getLoop().schedule(CHECK_INTERVAL_NANOS, this::queryStatus);
   }
 
   /** Has each shard's primary run its requests and prepare. Both maps have a key for each shard. */
@@ -73,22 +73,22 @@ final class CommitDriver {
             shard,
             requireNonNull(primaries.get(shard)),
             new Request.ExecuteAndPrepare(commitId, snapshot, shards, works)));
-    timer = client.getLoop().schedule(CHECK_INTERVAL_NANOS, this::inquire);
+    timer = client.getLoop().schedule(CHECK_INTERVAL_NANOS, this::queryStatus);
   }
 
-  /** Asks each undecided shard's primary, unless a request to that copy is still outstanding. */
-  void inquire() {
+  /** Asks each undecided shard's primary, unless a request to that replica is still outstanding. */
+  void queryStatus() {
     if (client.getLoop().nanoTime() - startNanoTime > TIMEOUT_NANOS) {
-      finishCommit(Outcome.FORGOTTEN);
+      finishCommit(Outcome.EXPIRED);
       return;
     }
-    for (int shard : tally.getUndecidedShards()) {
+    for (int shard : votes.getUndecidedShards()) {
       NodeLink primary = client.getLinks(shard).findPrimary();
       if (primary != null && !primary.equals(outstanding.get(shard))) {
-        callShard(shard, primary, new Request.Inquire(commitId, shards.size() > 1));
+        callShard(shard, primary, new Request.GetTransactionStatus(commitId, shards.size() > 1));
       }
     }
-    timer = client.getLoop().schedule(CHECK_INTERVAL_NANOS, this::inquire);
+    timer = client.getLoop().schedule(CHECK_INTERVAL_NANOS, this::queryStatus);
   }
 
   private void callShard(int shard, NodeLink link, Request request) {
@@ -98,11 +98,11 @@ final class CommitDriver {
         reply -> {
           outstanding.remove(shard, link);
           if (reply instanceof Outcome outcome) {
-            tally.record(shard, outcome);
+            votes.record(shard, outcome);
           } else if (reply instanceof Reply.Failed(DatabaseException error)) {
             rejection = error;
           }
-          Outcome decision = tally.getDecision();
+          Outcome decision = votes.getDecision();
           if (decision != null) {
             finishCommit(decision);
           }
@@ -129,11 +129,11 @@ final class CommitDriver {
                 : ClusterError.CONFLICT.toException(
                     "Rolled back: a primary failed during the commit; try restarting transaction"));
       }
-      case PREPARED, FORGOTTEN ->
+      case PREPARED, EXPIRED ->
           finished.onFailure(
               ClusterError.OUTCOME_UNKNOWN.toException(
                   "Commit outcome unknown: shards "
-                      + tally.getUndecidedShards()
+                      + votes.getUndecidedShards()
                       + " did not answer in time; retry only if idempotent"));
     }
   }

@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A read-only session on replicas. Its first successful batch fixes the cut for all later ones. */
 final class CutSession implements ShardSession {
-  /** A scan that is unfinished after this freezes its shards, before their history moves on. */
-  private static final long FREEZE_DELAY_NANOS = SECONDS.toNanos(1);
+  /** A scan that is unfinished after this retains its shards, before their history moves on. */
+  private static final long RETENTION_DELAY_NANOS = SECONDS.toNanos(1);
 
   private final ClusterClient client;
   private final long minPosition;
@@ -34,9 +34,9 @@ final class CutSession implements ShardSession {
   private @Nullable Callback<?> running;
   private @Nullable ReadListener readListener;
   private @Nullable DatabaseException cacheMissError;
-  private @Nullable FrozenCut frozen;
+  private @Nullable SnapshotLease lease;
   private @Nullable Set<Integer> unfinishedShards;
-  private Cancellable freezeTimer = Cancellable.NONE;
+  private Cancellable retentionTimer = Cancellable.NONE;
 
   CutSession(ClusterClient client, long minPosition, long maxStalenessNanos) {
     this.client = client;
@@ -44,17 +44,17 @@ final class CutSession implements ShardSession {
     this.maxStalenessNanos = Math.min(maxStalenessNanos, Cluster.MAX_STALENESS_NANOS);
   }
 
-  /** Fixes the cut by freezing it on every shard. Freshness is checked now and never again. */
+  /** Fixes the cut by retaining it on every shard. Freshness is checked now and never again. */
   void openLongSnapshot(Callback<ShardSession> callback) {
     longSnapshot = true;
     runBatch(
         (target, onReplies) -> {
-          releaseFrozenCut();
-          FrozenCut cut = new FrozenCut(client);
-          frozen = cut;
+          releaseSnapshot();
+          SnapshotLease cut = new SnapshotLease(client);
+          lease = cut;
           ReplyCollector.collect(
               client.getShardCount(),
-              (shard, onReply) -> cut.freeze(shard, target, onReply),
+              (shard, onReply) -> cut.retain(shard, target, onReply),
               onReplies);
         },
         _ -> this,
@@ -96,8 +96,8 @@ final class CutSession implements ShardSession {
   @Override
   public void close() {
     closed = true;
-    freezeTimer.cancel();
-    releaseFrozenCut();
+    retentionTimer.cancel();
+    releaseSnapshot();
     Callback<?> interrupted = running;
     running = null;
     if (interrupted != null) {
@@ -108,7 +108,7 @@ final class CutSession implements ShardSession {
   /** Sends all requests of a batch at one cut. */
   @FunctionalInterface
   private interface BatchSender {
-    void send(CopyCall.Target target, Consumer<List<Reply>> onReplies);
+    void send(ReplicaCall.Target target, Consumer<List<Reply>> onReplies);
   }
 
   private <T> void runBatch(
@@ -120,14 +120,14 @@ final class CutSession implements ShardSession {
     running = callback;
     long cut = position == 0 ? client.chooseCut(minPosition) : position;
     runAttempt(
-        new CopyCall.Target(cut, maxStalenessNanos, client.getLoop().nanoTime()),
+        new ReplicaCall.Target(cut, maxStalenessNanos, client.getLoop().nanoTime()),
         sender,
         toResult,
         callback);
   }
 
   private <T> void runAttempt(
-      CopyCall.Target target,
+      ReplicaCall.Target target,
       BatchSender sender,
       Function<List<Reply>, T> toResult,
       Callback<T> callback) {
@@ -141,9 +141,10 @@ final class CutSession implements ShardSession {
           long requiredPosition = ReplyCollector.findRequiredPosition(replies);
           if (error == null && requiredPosition > 0) {
             if (position == 0
-                && client.getLoop().nanoTime() - target.startNanoTime() < CopyCall.TIMEOUT_NANOS) {
+                && client.getLoop().nanoTime() - target.startNanoTime()
+                    < ReplicaCall.TIMEOUT_NANOS) {
               runAttempt(
-                  new CopyCall.Target(
+                  new ReplicaCall.Target(
                       client.chooseCut(requiredPosition),
                       maxStalenessNanos,
                       target.startNanoTime()),
@@ -166,7 +167,8 @@ final class CutSession implements ShardSession {
         });
   }
 
-  private void sendRequest(ShardRequest request, CopyCall.Target target, Consumer<Reply> callback) {
+  private void sendRequest(
+      ShardRequest request, ReplicaCall.Target target, Consumer<Reply> callback) {
     boolean cacheable =
         request.continuation() == null
             && !longSnapshot
@@ -184,33 +186,33 @@ final class CutSession implements ShardSession {
       callback.accept(new Reply.Failed(cacheMissError));
       return;
     }
-    CopyCall.Listener listener =
-        (reply, copyIndex) -> {
+    ReplicaCall.Listener listener =
+        (reply, replicaIndex) -> {
           if (reply instanceof Reply.Rows rows) {
             if (cacheable) {
               client.getReadCache().add(request, target.position(), rows);
             }
-            client.recordRead(request.shard(), copyIndex);
+            client.recordRead(request.shard(), replicaIndex);
             if (readListener != null) {
               readListener.onRead(
                   request.shard(),
-                  client.getLinks(request.shard()).getLink(copyIndex).getNodeId(),
+                  client.getLinks(request.shard()).getLink(replicaIndex).getNodeId(),
                   target.position());
             }
           }
           callback.accept(reply);
         };
     boolean checked = request.continuation() == null && !longSnapshot;
-    if (!checked && frozen != null && frozen.hasShard(request.shard())) {
-      frozen.read(request, listener);
+    if (!checked && lease != null && lease.hasShard(request.shard())) {
+      lease.read(request, listener);
     } else {
-      CopyCall call =
-          new CopyCall(
+      ReplicaCall call =
+          new ReplicaCall(
               client,
               request.shard(),
               checked ? target : target.withoutFreshnessCheck(),
               0,
-              pin -> new Request.Read(pin, request),
+              options -> new Request.Read(options, request),
               listener);
       if (position == 0) {
         call.start();
@@ -225,7 +227,8 @@ final class CutSession implements ShardSession {
       if (pages.get(index).continuation() != null) {
         if (unfinishedShards == null) {
           unfinishedShards = new TreeSet<>();
-          freezeTimer = client.getLoop().schedule(FREEZE_DELAY_NANOS, this::freezeUnfinishedShards);
+          retentionTimer =
+              client.getLoop().schedule(RETENTION_DELAY_NANOS, this::retainUnfinishedShards);
         }
         unfinishedShards.add(requests.get(index).shard());
       } else if (unfinishedShards != null) {
@@ -235,25 +238,26 @@ final class CutSession implements ShardSession {
     return pages;
   }
 
-  private void freezeUnfinishedShards() {
-    CopyCall.Target target =
-        new CopyCall.Target(position, Request.Pin.UNCHECKED, client.getLoop().nanoTime());
+  private void retainUnfinishedShards() {
+    ReplicaCall.Target target =
+        new ReplicaCall.Target(
+            position, Request.ReadOptions.UNCHECKED, client.getLoop().nanoTime());
     for (int shard : requireNonNull(unfinishedShards)) {
-      if (frozen == null) {
-        frozen = new FrozenCut(client);
+      if (lease == null) {
+        lease = new SnapshotLease(client);
       }
-      if (!frozen.hasShard(shard)) {
+      if (!lease.hasShard(shard)) {
         // If this fails, the scan goes on until the history ends, and is then refused.
-        frozen.freeze(shard, target, _ -> {});
+        lease.retain(shard, target, _ -> {});
       }
     }
     unfinishedShards = null;
   }
 
-  private void releaseFrozenCut() {
-    if (frozen != null) {
-      frozen.release();
-      frozen = null;
+  private void releaseSnapshot() {
+    if (lease != null) {
+      lease.release();
+      lease = null;
     }
   }
 }

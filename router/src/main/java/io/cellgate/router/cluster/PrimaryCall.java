@@ -96,7 +96,7 @@ final class PrimaryCall {
                     commitId,
                     List.of(participant.shard),
                     Callback.<Outcome>of(callback::accept, this::onNotCommitted))
-                .inquire();
+                .queryStatus();
           } else {
             retryOrFail();
           }

@@ -240,7 +240,7 @@ final class PrimaryTransaction implements Transaction {
       } else if (snapshot > 0 || clockPosition >= minPosition) {
         snapshot = snapshot > 0 ? snapshot : clockPosition;
         send();
-      } else if (client.getLoop().nanoTime() - startNanoTime < CopyCall.TIMEOUT_NANOS) {
+      } else if (client.getLoop().nanoTime() - startNanoTime < ReplicaCall.TIMEOUT_NANOS) {
         client.getLoop().schedule(PrimaryCall.RETRY_DELAY_NANOS, this::chooseSnapshot);
       } else {
         abortWith(
@@ -337,8 +337,8 @@ final class PrimaryTransaction implements Transaction {
       position = participants.isEmpty() ? position : snapshot;
       if (readListener != null) {
         for (ShardRequest request : requests) {
-          String copyId = requireNonNull(getParticipant(request.shard()).link).getNodeId();
-          readListener.onRead(request.shard(), copyId, snapshot);
+          String replicaId = requireNonNull(getParticipant(request.shard()).link).getNodeId();
+          readListener.onRead(request.shard(), replicaId, snapshot);
         }
       }
       if (commits && pages.getFirst().continuation() == null) {

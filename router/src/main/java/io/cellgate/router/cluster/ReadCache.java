@@ -14,15 +14,16 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers point reads from a {@link ResultStore}, for one event loop. A result that a copy computed
- * at cut R also holds at cut C if none of its keys changed between the two, so the cache follows
- * each busy shard's changes. A hit passes a replica's three checks, on this router's clock: the
- * changes are known through C, nothing at or below C is in doubt, and a copy recently proved the
- * freshness of C. See journal/read-cache.md.
+ * Answers point reads from a {@link ResultStore}, for one event loop. A result that a replica
+ * computed at cut R also holds at cut C if none of its keys changed between the two, so the cache
+ * follows each busy shard's changes. A hit passes a replica's three checks, on this router's clock:
+ * the changes are known through C, nothing at or below C is in doubt, and a replica recently proved
+ * the freshness of C. See journal/read-cache.md.
  */
 final class ReadCache {
   /**
-   * The copy's proof may be this old, and is then trusted for {@link #PROOF_VALIDITY_NANOS} more.
+   * The replica's proof may be this old, and is then trusted for {@link #PROOF_VALIDITY_NANOS}
+   * more.
    */
   private static final long MAX_PROOF_AGE_NANOS = SECONDS.toNanos(4);
 
@@ -94,14 +95,14 @@ final class ReadCache {
     }
     long startNanoTime = client.getLoop().nanoTime();
     long knownPosition = changes.getWindow(shard).end();
-    CopyCall.Target target =
-        new CopyCall.Target(client.chooseCut(1), MAX_PROOF_AGE_NANOS, startNanoTime);
-    new CopyCall(
+    ReplicaCall.Target target =
+        new ReplicaCall.Target(client.chooseCut(1), MAX_PROOF_AGE_NANOS, startNanoTime);
+    new ReplicaCall(
             client,
             shard,
             target,
             0,
-            pin -> new Request.GetChanges(pin, knownPosition),
+            options -> new Request.GetChanges(options, knownPosition),
             (reply, _) -> {
               if (reply instanceof Reply.Changes fetched) {
                 changes.addChanges(

@@ -11,12 +11,12 @@ import java.util.List;
 
 /**
  * Detects the periods in which a site has more load or less capacity than usual: a site is down or
- * has just returned, a copy has just stopped or started, or a primary has just changed.
+ * has just returned, a replica has just stopped or started, or a primary has just changed.
  */
 final class RecoveryDetector {
   private static final long CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
 
-  /** A shorter silence of a site's copies is a stall, which overload itself can cause. */
+  /** A shorter silence of a site's replicas is a stall, which overload itself can cause. */
   private static final int CHECKS_PER_CHANGE = 5;
 
   /** Long enough for clients to move back, and for restarted JVMs to compile their code. */
@@ -32,8 +32,8 @@ final class RecoveryDetector {
   private final boolean[] isReachable;
 
   private final int[] differingCheckCounts;
-  private long unusableLocalCopyCount;
-  private long unusableRemoteCopyCount;
+  private long unusableLocalReplicaCount;
+  private long unusableRemoteReplicaCount;
   private int[] primaryIndexes = {};
   private long nextCheckNanoTime;
   private long recoveryEndNanoTime;
@@ -52,24 +52,25 @@ final class RecoveryDetector {
     int[] margins = computeReachableMargins(routes);
     if (now - nextCheckNanoTime >= 0) {
       nextCheckNanoTime = now + CHECK_INTERVAL_NANOS;
-      checkCopies(routes, now);
+      checkReplicas(routes, now);
       checkSites(margins, now);
     }
     // A lost site's clients can arrive before its loss is confirmed.
     return now - recoveryEndNanoTime < 0 || Arrays.stream(margins).anyMatch(margin -> margin < 0);
   }
 
-  private void checkCopies(List<ShardRoute> routes, long now) {
-    long localCount = countUnusableCopies(routes, true);
-    long remoteCount = countUnusableCopies(routes, false);
+  private void checkReplicas(List<ShardRoute> routes, long now) {
+    long localCount = countUnusableReplicas(routes, true);
+    long remoteCount = countUnusableReplicas(routes, false);
     int[] indexes = routes.stream().mapToInt(ShardRoute::primaryIndex).toArray();
-    if (localCount != unusableLocalCopyCount) {
+    if (localCount != unusableLocalReplicaCount) {
       extendRecovery(now + RECOVERY_NANOS);
-    } else if (remoteCount != unusableRemoteCopyCount || !Arrays.equals(indexes, primaryIndexes)) {
+    } else if (remoteCount != unusableRemoteReplicaCount
+        || !Arrays.equals(indexes, primaryIndexes)) {
       extendRecovery(now + SHORT_RECOVERY_NANOS);
     }
-    unusableLocalCopyCount = localCount;
-    unusableRemoteCopyCount = remoteCount;
+    unusableLocalReplicaCount = localCount;
+    unusableRemoteReplicaCount = remoteCount;
     primaryIndexes = indexes;
   }
 
@@ -93,12 +94,12 @@ final class RecoveryDetector {
     }
   }
 
-  private long countUnusableCopies(List<ShardRoute> routes, boolean isLocal) {
+  private long countUnusableReplicas(List<ShardRoute> routes, boolean isLocal) {
     long count = 0;
     for (int shard = 0; shard < routes.size(); shard++) {
-      List<NodeSpec> copies = topology.getCopies(shard);
-      for (int index = 0; index < copies.size(); index++) {
-        if (copies.get(index).site().equals(localSite) == isLocal
+      List<NodeSpec> replicas = topology.getReplicas(shard);
+      for (int index = 0; index < replicas.size(); index++) {
+        if (replicas.get(index).site().equals(localSite) == isLocal
             && routes.get(shard).getRank(index, 0) == Rank.UNUSABLE) {
           count++;
         }
@@ -107,14 +108,14 @@ final class RecoveryDetector {
     return count;
   }
 
-  /** Returns, by site, the number of reachable copies less the number of other copies. */
+  /** Returns, by site, the number of reachable replicas less the number of other replicas. */
   private int[] computeReachableMargins(List<ShardRoute> routes) {
     int[] margins = new int[isReachable.length];
     for (int shard = 0; shard < routes.size(); shard++) {
-      List<NodeSpec> copies = topology.getCopies(shard);
-      for (int index = 0; index < copies.size(); index++) {
-        margins[topology.getSites().indexOf(copies.get(index).site())] +=
-            routes.get(shard).getRank(index, 0).isBetterThan(Rank.SILENT) ? 1 : -1;
+      List<NodeSpec> replicas = topology.getReplicas(shard);
+      for (int index = 0; index < replicas.size(); index++) {
+        margins[topology.getSites().indexOf(replicas.get(index).site())] +=
+            routes.get(shard).getRank(index, 0).isBetterThan(Rank.UNRESPONSIVE) ? 1 : -1;
       }
     }
     return margins;

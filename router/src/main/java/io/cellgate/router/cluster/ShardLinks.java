@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** One event loop's links to the copies of one shard, and its choice among them. */
+/** One event loop's links to the replicas of one shard, and its choice among them. */
 final class ShardLinks {
   /** A primary serves at most one read at a cut per interval, so lag cannot move load onto it. */
   private static final long PRIMARY_READ_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
@@ -38,15 +38,16 @@ final class ShardLinks {
     this.monitor = monitor;
     this.loop = loop;
     this.links =
-        monitor.getTopology().getCopies(shard).stream()
-            .map(copy -> new NodeLink(copy.id(), loop, network, monitor.getClock(), onNotification))
+        monitor.getTopology().getReplicas(shard).stream()
+            .map(replica ->
+                new NodeLink(replica.id(), loop, network, monitor.getClock(), onNotification))
             .toList();
     this.localMask = getSiteMask(monitor.getSite());
     this.primaryBudgetNanoTime = loop.nanoTime();
   }
 
-  NodeLink getLink(int copyIndex) {
-    return links.get(copyIndex);
+  NodeLink getLink(int replicaIndex) {
+    return links.get(replicaIndex);
   }
 
   @Nullable NodeLink findPrimary() {
@@ -54,20 +55,20 @@ final class ShardLinks {
     return primaryIndex < 0 ? null : links.get(primaryIndex);
   }
 
-  Rank getRank(int copyIndex, long position) {
-    return monitor.getRoute(shard).getRank(copyIndex, position);
+  Rank getRank(int replicaIndex, long position) {
+    return monitor.getRoute(shard).getRank(replicaIndex, position);
   }
 
   /**
-   * Returns the best copy for a read at {@code position} that is not in {@code excludedMask}, or
+   * Returns the best replica for a read at {@code position} that is not in {@code excludedMask}, or
    * -1.
    */
-  int chooseCopy(long position, int excludedMask) {
+  int chooseReplica(long position, int excludedMask) {
     ShardRoute route = monitor.getRoute(shard);
     int bestIndex = -1;
     Rank bestRank = Rank.UNUSABLE;
 
-    // From the last copy, which is the last to become primary, so reads keep a warm one in a
+    // From the last replica, which is the last to become primary, so reads keep a warm one in a
     // failover.
     for (int index = links.size() - 1; index >= 0; index--) {
       Rank rank = route.getRank(index, position);
@@ -78,8 +79,8 @@ final class ShardLinks {
           || (rank.isPrimary() && !hasPrimaryBudget())) {
         continue;
       }
-      // Reads stay on one copy, where they share packets and caches, unless its queue is longer.
-      // That steers around a slow copy before any report shows it.
+      // Reads stay on one replica, where they share packets and caches, unless its queue is longer.
+      // That steers around a slow replica before any report shows it.
       if (rank != bestRank
           || links.get(index).getPendingCount() < links.get(bestIndex).getPendingCount() - 1) {
         bestIndex = index;
@@ -89,26 +90,26 @@ final class ShardLinks {
     return bestIndex;
   }
 
-  boolean isLocal(int copyIndex) {
-    return (localMask & (1 << copyIndex)) != 0;
+  boolean isLocal(int replicaIndex) {
+    return (localMask & (1 << replicaIndex)) != 0;
   }
 
   /**
-   * Returns a mask of the primary and, unless it is -1, of the copies in the site of {@code
-   * copyIndex}.
+   * Returns a mask of the primary and, unless it is -1, of the replicas in the site of {@code
+   * replicaIndex}.
    */
-  int getPrimaryAndSiteMask(int copyIndex) {
+  int getPrimaryAndSiteMask(int replicaIndex) {
     int primaryIndex = monitor.getRoute(shard).primaryIndex();
     return (primaryIndex < 0 ? 0 : 1 << primaryIndex)
-        | (copyIndex < 0
+        | (replicaIndex < 0
             ? 0
-            : getSiteMask(monitor.getTopology().getCopies(shard).get(copyIndex).site()));
+            : getSiteMask(monitor.getTopology().getReplicas(shard).get(replicaIndex).site()));
   }
 
   private int getSiteMask(String site) {
-    List<NodeSpec> copies = monitor.getTopology().getCopies(shard);
-    return IntStream.range(0, copies.size())
-        .filter(index -> copies.get(index).site().equals(site))
+    List<NodeSpec> replicas = monitor.getTopology().getReplicas(shard);
+    return IntStream.range(0, replicas.size())
+        .filter(index -> replicas.get(index).site().equals(site))
         .map(index -> 1 << index)
         .sum();
   }

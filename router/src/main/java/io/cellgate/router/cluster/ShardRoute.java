@@ -5,10 +5,10 @@ import java.util.List;
 /**
  * Where one shard's requests should go, as seen from this router's site. Immutable.
  *
- * @param primaryIndex an index into {@code copies}, or -1
+ * @param primaryIndex an index into {@code replicas}, or -1
  */
-record ShardRoute(int primaryIndex, List<Copy> copies) {
-  /** What a read at some cut would cost on a copy, best first. */
+record ShardRoute(int primaryIndex, List<Replica> replicas) {
+  /** What a read at some cut would cost on a replica, best first. */
   enum Rank {
     LOCAL_REPLICA,
     LOCAL_REPLICA_AFTER_WAIT,
@@ -17,7 +17,7 @@ record ShardRoute(int primaryIndex, List<Copy> copies) {
     REMOTE_REPLICA_AFTER_WAIT,
     REMOTE_PRIMARY,
     LAGGING,
-    SILENT,
+    UNRESPONSIVE,
     UNUSABLE;
 
     boolean isPrimary() {
@@ -29,13 +29,13 @@ record ShardRoute(int primaryIndex, List<Copy> copies) {
     }
   }
 
-  /** A copy's rank for cuts up to {@code closedPosition}, and for those above it. */
-  record Copy(long closedPosition, Rank rankIfReached, Rank rankIfBehind) {
-    static final Copy UNUSABLE = new Copy(0, Rank.UNUSABLE, Rank.UNUSABLE);
+  /** A replica's rank for cuts up to {@code closedPosition}, and for those above it. */
+  record Replica(long closedPosition, Rank rankIfReached, Rank rankIfBehind) {
+    static final Replica UNUSABLE = new Replica(0, Rank.UNUSABLE, Rank.UNUSABLE);
   }
 
-  Rank getRank(int copyIndex, long position) {
-    Copy copy = copies.get(copyIndex);
-    return position <= copy.closedPosition() ? copy.rankIfReached() : copy.rankIfBehind();
+  Rank getRank(int replicaIndex, long position) {
+    Replica replica = replicas.get(replicaIndex);
+    return position <= replica.closedPosition() ? replica.rankIfReached() : replica.rankIfBehind();
   }
 }

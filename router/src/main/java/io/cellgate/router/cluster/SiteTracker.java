@@ -9,7 +9,7 @@ import io.cellgate.core.topology.Topology;
 import io.cellgate.transport.Connection;
 import io.cellgate.transport.Network;
 import io.cellgate.transport.Service;
-import io.cellgate.transport.protocol.CopyReport;
+import io.cellgate.transport.protocol.ReplicaReport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -22,7 +22,7 @@ final class SiteTracker {
   /** Receives the report of the node at {@code nodeIndex} in the topology. */
   @FunctionalInterface
   interface ReportListener {
-    void onReport(int nodeIndex, CopyReport report);
+    void onReport(int nodeIndex, ReplicaReport report);
   }
 
   private final PositionClock clock;
@@ -42,7 +42,7 @@ final class SiteTracker {
       NodeSpec node = topology.getNodes().get(index);
       if (node.site().equals(site)) {
         int nodeIndex = index;
-        Consumer<CopyReport> onReport =
+        Consumer<ReplicaReport> onReport =
             report -> {
               report.writeTo(unpublished.writeVarInt(nodeIndex));
               listener.onReport(nodeIndex, report);
@@ -54,9 +54,9 @@ final class SiteTracker {
                 network,
                 message -> {
                   clock.observe(message.readLong());
-                  onReport.accept(CopyReport.readFrom(message));
+                  onReport.accept(ReplicaReport.readFrom(message));
                 },
-                () -> onReport.accept(CopyReport.DOWN)));
+                () -> onReport.accept(ReplicaReport.DOWN)));
       }
     }
     network.listen(Service.TRACKING, this::acceptSubscriber);
@@ -66,7 +66,7 @@ final class SiteTracker {
   static void readBatch(ByteReader batch, PositionClock clock, ReportListener listener) {
     clock.observe(batch.readLong());
     while (batch.getRemaining() > 0) {
-      listener.onReport(batch.readVarInt(), CopyReport.readFrom(batch));
+      listener.onReport(batch.readVarInt(), ReplicaReport.readFrom(batch));
     }
   }
 

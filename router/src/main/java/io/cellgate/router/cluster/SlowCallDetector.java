@@ -14,25 +14,27 @@ final class SlowCallDetector {
   private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(4);
 
   private final EventLoop loop;
-  private List<CopyCall> newer = new ArrayList<>();
-  private List<CopyCall> older = new ArrayList<>();
+  private List<ReplicaCall> newer = new ArrayList<>();
+  private List<ReplicaCall> older = new ArrayList<>();
   private boolean scheduled;
 
   /** Waiting calls by the interval of their next check. An outage leaves one per shard and read. */
-  private final Map<Long, List<CopyCall>> callsByInterval = new HashMap<>();
+  private final Map<Long, List<ReplicaCall>> callsByInterval = new HashMap<>();
 
   SlowCallDetector(EventLoop loop) {
     this.loop = loop;
   }
 
-  /** Runs {@link CopyCall#checkProgress} after one to two intervals. */
-  void watch(CopyCall call) {
+  /** Runs {@link ReplicaCall#checkProgress} after one to two intervals. */
+  void watch(ReplicaCall call) {
     newer.add(call);
     scheduleCheck();
   }
 
-  /** Runs {@link CopyCall#checkProgress} after {@code delayNanos}, rounded up to share a timer. */
-  void scheduleCheck(CopyCall call, long delayNanos) {
+  /**
+   * Runs {@link ReplicaCall#checkProgress} after {@code delayNanos}, rounded up to share a timer.
+   */
+  void scheduleCheck(ReplicaCall call, long delayNanos) {
     long now = loop.nanoTime();
     long interval = Math.ceilDiv(now + delayNanos, INTERVAL_NANOS);
     callsByInterval
@@ -43,7 +45,7 @@ final class SlowCallDetector {
                   interval * INTERVAL_NANOS - now,
                   () ->
                       requireNonNull(callsByInterval.remove(interval))
-                          .forEach(CopyCall::checkProgress));
+                          .forEach(ReplicaCall::checkProgress));
               return new ArrayList<>();
             })
         .add(call);
@@ -58,12 +60,12 @@ final class SlowCallDetector {
 
   private void checkCalls() {
     scheduled = false;
-    older.forEach(CopyCall::checkProgress);
+    older.forEach(ReplicaCall::checkProgress);
     older.clear();
-    List<CopyCall> empty = older;
+    List<ReplicaCall> empty = older;
     older = newer;
     newer = empty;
-    if (older.stream().anyMatch(CopyCall::isPending)) {
+    if (older.stream().anyMatch(ReplicaCall::isPending)) {
       scheduleCheck();
     } else {
       older.clear();

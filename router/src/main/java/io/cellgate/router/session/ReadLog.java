@@ -32,7 +32,7 @@ final class ReadLog implements AutoCloseable {
   private static final long MAX_FILE_BYTES = 1L << 30;
   private static final long WRITE_INTERVAL_MILLIS = 100;
 
-  private record Read(Instant time, int connectionId, long position, int shard, String copyId) {}
+  private record Read(Instant time, int connectionId, long position, int shard, String replicaId) {}
 
   private final Path file;
   private final LongAdder droppedRecords;
@@ -54,8 +54,8 @@ final class ReadLog implements AutoCloseable {
         writer.scheduleWithFixedDelay(this::writeRecords, 0, WRITE_INTERVAL_MILLIS, MILLISECONDS);
   }
 
-  void recordRead(int connectionId, long position, int shard, String copyId) {
-    if (!queue.offer(new Read(Instant.now(), connectionId, position, shard, copyId))) {
+  void recordRead(int connectionId, long position, int shard, String replicaId) {
+    if (!queue.offer(new Read(Instant.now(), connectionId, position, shard, replicaId))) {
       droppedRecords.increment();
     }
   }
@@ -75,7 +75,7 @@ final class ReadLog implements AutoCloseable {
     for (Read read : reads) {
       text.append(read.time()).append('\t').append(read.connectionId()).append('\t');
       text.append(read.position()).append('\t').append(read.shard()).append('\t');
-      text.append(read.copyId()).append('\n');
+      text.append(read.replicaId()).append('\n');
     }
     try {
       appendText(text.toString());

@@ -344,9 +344,9 @@ final class TransactionState {
     ReadLog readLog = state.server.readLog;
     if (readLog != null) {
       int connectionId = state.connection.getId();
-      opened.setReadListener((shard, copyId, position) -> {
+      opened.setReadListener((shard, replicaId, position) -> {
         if (isQuery) {
-          readLog.recordRead(connectionId, position, shard, copyId);
+          readLog.recordRead(connectionId, position, shard, replicaId);
         }
       });
     }

@@ -12,14 +12,14 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class RecoveryDetectorTest {
-  private static final List<NodeSpec> COPIES =
+  private static final List<NodeSpec> REPLICAS =
       Stream.of("a0", "a1", "b0", "b1", "c0")
           .map(id -> new NodeSpec(id, id.substring(0, 1), 0, "localhost", 0))
           .toList();
 
   private final RecoveryDetector detector =
-      new RecoveryDetector(new Topology(1, 1, COPIES, List.of()), "a", 0);
-  private Rank faultRank = Rank.SILENT;
+      new RecoveryDetector(new Topology(1, 1, REPLICAS, List.of()), "a", 0);
+  private Rank faultRank = Rank.UNRESPONSIVE;
   private int primaryIndex;
   private long nowMillis;
 
@@ -53,7 +53,7 @@ class RecoveryDetectorTest {
   }
 
   @Test
-  void stopAndStartOfALocalCopyEachStartALimitedRecovery() {
+  void stopAndStartOfALocalReplicaEachStartALimitedRecovery() {
     faultRank = Rank.UNUSABLE;
 
     assertThat(checkForMillis(59_000, "a0")).isTrue();
@@ -63,7 +63,7 @@ class RecoveryDetectorTest {
   }
 
   @Test
-  void stopOfARemoteCopyStartsAShortRecovery() {
+  void stopOfARemoteReplicaStartsAShortRecovery() {
     faultRank = Rank.UNUSABLE;
 
     assertThat(checkForMillis(14_000, "b0")).isTrue();
@@ -89,16 +89,17 @@ class RecoveryDetectorTest {
 
   /** Returns the result of the last check. */
   private boolean checkForMillis(long millis, String... faultedIds) {
-    List<ShardRoute.Copy> copies =
-        COPIES.stream()
-            .map(copy -> List.of(faultedIds).contains(copy.id()) ? faultRank : Rank.LOCAL_REPLICA)
-            .map(rank -> new ShardRoute.Copy(1, rank, rank))
+    List<ShardRoute.Replica> replicas =
+        REPLICAS.stream()
+            .map(replica ->
+                List.of(faultedIds).contains(replica.id()) ? faultRank : Rank.LOCAL_REPLICA)
+            .map(rank -> new ShardRoute.Replica(1, rank, rank))
             .toList();
     boolean isRecovering = false;
     for (long endMillis = nowMillis + millis; nowMillis < endMillis; nowMillis += 20) {
       isRecovering =
           detector.checkRecovery(
-              List.of(new ShardRoute(primaryIndex, copies)), MILLISECONDS.toNanos(nowMillis));
+              List.of(new ShardRoute(primaryIndex, replicas)), MILLISECONDS.toNanos(nowMillis));
     }
     return isRecovering;
   }

@@ -105,8 +105,8 @@ final class ObservedCluster implements Cluster {
   }
 
   @Override
-  public String findCopyId(int shard, boolean primary) {
-    return cluster.findCopyId(shard, primary);
+  public String findReplicaId(int shard, boolean primary) {
+    return cluster.findReplicaId(shard, primary);
   }
 
   private final class ObservedSession implements Transaction {

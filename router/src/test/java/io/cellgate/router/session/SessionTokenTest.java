@@ -112,7 +112,7 @@ class SessionTokenTest extends SessionFixture {
   }
 
   @Test
-  void readLogRecordsPositionAndCopy(@TempDir Path directory) throws SQLException {
+  void readLogRecordsPositionAndReplica(@TempDir Path directory) throws SQLException {
     Path file = directory.resolve("reads.log");
     Connection logged = server.connect(server.startRouter(SessionLimits.DEFAULT, file));
     execute(logged, "SELECT quantity FROM stock WHERE id = 1");

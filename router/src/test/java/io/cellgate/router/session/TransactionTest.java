@@ -59,7 +59,7 @@ class TransactionTest extends SessionFixture {
   }
 
   @Test
-  void explainNamesCopiesOfCurrentTransaction() throws SQLException {
+  void explainNamesReplicasOfCurrentTransaction() throws SQLException {
     assertThat(queryRow(connection, "EXPLAIN " + TOTAL)).contains("shard-0-replica");
     execute(connection, "BEGIN");
     assertThat(queryRow(connection, "EXPLAIN " + TOTAL)).contains("shard-0-primary");

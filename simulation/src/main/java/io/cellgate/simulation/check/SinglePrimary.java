@@ -1,6 +1,6 @@
 package io.cellgate.simulation.check;
 
-import io.cellgate.replication.Closure;
+import io.cellgate.replication.ClosedPosition;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.simulation.runtime.InvariantViolation;
@@ -11,8 +11,9 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
- * Watches the copies of one shard: a term has one primary, no lease outlasts a later election, all
- * copies commit the same entries, positions increase along them, and no entry breaks a closure.
+ * Watches the replicas of one shard: a term has one primary, no lease outlasts a later election,
+ * all replicas commit the same entries, positions increase along them, and no entry breaks a closed
+ * position.
  */
 public final class SinglePrimary {
   private record CommittedEntry(EntryId id, int payloadHash, String nodeId) {}
@@ -20,15 +21,15 @@ public final class SinglePrimary {
   private final NavigableMap<Long, String> primariesByTerm = new TreeMap<>();
   private final Map<Long, CommittedEntry> entriesByIndex = new HashMap<>();
 
-  /** By index, the highest position that any copy has closed after that entry. */
+  /** By index, the highest position that any replica has closed after that entry. */
   private final Map<Long, Long> closedPositionsByIndex = new HashMap<>();
 
-  public void recordClosure(String nodeId, Closure closure) {
-    closedPositionsByIndex.merge(closure.index(), closure.position(), Math::max);
-    checkClosure(nodeId, closure.index());
+  public void recordClosedPosition(String nodeId, ClosedPosition closed) {
+    closedPositionsByIndex.merge(closed.index(), closed.position(), Math::max);
+    checkClosedPosition(nodeId, closed.index());
   }
 
-  private void checkClosure(String nodeId, long index) {
+  private void checkClosedPosition(String nodeId, long index) {
     CommittedEntry next = entriesByIndex.get(index + 1);
     long closedPosition = closedPositionsByIndex.getOrDefault(index, 0L);
     if (next != null && next.id().position() <= closedPosition) {
@@ -67,7 +68,7 @@ public final class SinglePrimary {
         && !(known.id().equals(current.id()) && known.payloadHash() == current.payloadHash())) {
       throw createViolation("one index has two committed entries: " + known + " and " + current);
     }
-    checkClosure(nodeId, entry.index() - 1);
+    checkClosedPosition(nodeId, entry.index() - 1);
     CommittedEntry previous = entriesByIndex.get(entry.index() - 1);
     if (previous != null && previous.id().position() >= entry.position()) {
       throw createViolation("the position does not increase from " + previous + " to " + current);

@@ -42,7 +42,7 @@ public record ClusterConfig(
 
   /**
    * Draws each setting on its own. Most are far below their defaults, so that truncation, state
-   * transfer, history eviction and the outcome horizon all happen within seconds.
+   * transfer, history eviction and the outcome watermark all happen within seconds.
    */
   public static ClusterConfig draw(RandomGenerator random, int shardCount) {
     // A state transfer needs four small limits at once, which independent draws seldom give.

@@ -12,34 +12,34 @@ public final class Liveness {
   private Liveness() {}
 
   /**
-   * Describes a shard with no primary, or a copy that is unhealthy or holds anything; else null.
+   * Describes a shard with no primary, or a replica that is unhealthy or holds anything; else null.
    */
-  public static @Nullable String findBusyCopy(SimulatedCluster cluster) {
+  public static @Nullable String findBusyReplica(SimulatedCluster cluster) {
     for (int shard = 0; shard < cluster.getConfig().shardCount(); shard++) {
-      List<SimulatedNode> copies = cluster.getCopies(shard);
-      if (cluster.findPrimary(shard) == null || !copies.stream().allMatch(Liveness::isIdle)) {
-        return copies.stream()
-            .map(copy -> "\n" + copy + ": " + copy.findStatus())
+      List<SimulatedNode> replicas = cluster.getReplicas(shard);
+      if (cluster.findPrimary(shard) == null || !replicas.stream().allMatch(Liveness::isIdle)) {
+        return replicas.stream()
+            .map(replica -> "\n" + replica + ": " + replica.findStatus())
             .collect(Collectors.joining("", "shard " + shard + " is not idle:", ""));
       }
     }
     return null;
   }
 
-  /** Describes a copy outside {@code lostSite} that has a transaction in doubt; else null. */
-  public static @Nullable String findInDoubtCopy(SimulatedCluster cluster, String lostSite) {
-    for (SimulatedNode copy : cluster.getNodes()) {
-      NodeStatus status = copy.findStatus();
-      if (!copy.getMachine().getSite().equals(lostSite)
+  /** Describes a replica outside {@code lostSite} that has a transaction in doubt; else null. */
+  public static @Nullable String findInDoubtReplica(SimulatedCluster cluster, String lostSite) {
+    for (SimulatedNode replica : cluster.getNodes()) {
+      NodeStatus status = replica.findStatus();
+      if (!replica.getMachine().getSite().equals(lostSite)
           && (status == null || !status.inDoubt().isEmpty())) {
-        return copy + " is in doubt: " + status;
+        return replica + " is in doubt: " + status;
       }
     }
     return null;
   }
 
-  private static boolean isIdle(SimulatedNode copy) {
-    NodeStatus status = copy.findStatus();
+  private static boolean isIdle(SimulatedNode replica) {
+    NodeStatus status = replica.findStatus();
     return status != null
         && status.role() != NodeStatus.Role.RECOVERING
         && status.proofAgeNanos() >= 0
@@ -48,6 +48,6 @@ public final class Liveness {
         && status.lockCount() == 0
         && status.openTransactionCount() == 0
         && status.waitingReadCount() == 0
-        && copy.getData().engine().getOpenReaderCount() == status.frozenCuts().size();
+        && replica.getData().engine().getOpenReaderCount() == status.retainedSnapshots().size();
   }
 }

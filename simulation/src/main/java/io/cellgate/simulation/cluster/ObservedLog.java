@@ -1,7 +1,7 @@
 package io.cellgate.simulation.cluster;
 
 import io.cellgate.node.state.Fragments;
-import io.cellgate.replication.Closure;
+import io.cellgate.replication.ClosedPosition;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.replication.ReplicatedLog;
@@ -70,8 +70,8 @@ final class ObservedLog implements ReplicatedLog {
   }
 
   @Override
-  public void requestClosure(long position) {
-    log.requestClosure(position);
+  public void requestClosedPosition(long position) {
+    log.requestClosedPosition(position);
   }
 
   @Override
@@ -80,10 +80,10 @@ final class ObservedLog implements ReplicatedLog {
   }
 
   @Override
-  public Closure getClosure() {
-    Closure closure = log.getClosure();
-    check.recordClosure(nodeId, closure);
-    return closure;
+  public ClosedPosition getClosedPosition() {
+    ClosedPosition closed = log.getClosedPosition();
+    check.recordClosedPosition(nodeId, closed);
+    return closed;
   }
 
   @Override
@@ -112,8 +112,8 @@ final class ObservedLog implements ReplicatedLog {
   }
 
   @Override
-  public void transferPrimary(int copyIndex) {
-    log.transferPrimary(copyIndex);
+  public void transferPrimary(int replicaIndex) {
+    log.transferPrimary(replicaIndex);
   }
 
   @Override

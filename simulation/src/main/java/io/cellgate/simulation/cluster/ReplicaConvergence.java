@@ -16,62 +16,64 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Reads every copy directly, after the last write, and compares the copies of each shard. */
+/** Reads every replica directly, after the last write, and compares the replicas of each shard. */
 public final class ReplicaConvergence {
   private final SimulatedCluster cluster;
   private final Map<Integer, byte[]> rowsByShard = new HashMap<>();
-  private final Map<SimulatedNode, String> unreadCopies = new LinkedHashMap<>();
+  private final Map<SimulatedNode, String> unreadReplicas = new LinkedHashMap<>();
   private int pendingCount;
 
   public ReplicaConvergence(SimulatedCluster cluster) {
     this.cluster = cluster;
-    cluster.getNodes().forEach(copy -> unreadCopies.put(copy, "no reply"));
+    cluster.getNodes().forEach(replica -> unreadReplicas.put(replica, "no reply"));
   }
 
   /**
-   * Asks the copies that have not answered yet, and describes one of them; null if none is left.
+   * Asks the replicas that have not answered yet, and describes one of them; null if none is left.
    */
   public @Nullable String poll() {
     if (pendingCount == 0) {
-      unreadCopies.keySet().forEach(this::readCopy);
+      unreadReplicas.keySet().forEach(this::readReplica);
     }
-    return unreadCopies.isEmpty()
+    return unreadReplicas.isEmpty()
         ? null
-        : "a copy serves no read: " + unreadCopies.entrySet().iterator().next();
+        : "a replica serves no read: " + unreadReplicas.entrySet().iterator().next();
   }
 
-  private void readCopy(SimulatedNode copy) {
-    SimulatedNode primary = cluster.findPrimary(copy.getShard());
+  private void readReplica(SimulatedNode replica) {
+    SimulatedNode primary = cluster.findPrimary(replica.getShard());
     if (primary == null) {
       return;
     }
     long position = requireNonNull(primary.findStatus()).closedPosition();
-    Request.Pin pin = new Request.Pin(position, Cluster.MAX_STALENESS_NANOS, SECONDS.toNanos(1));
+    Request.ReadOptions options =
+        new Request.ReadOptions(position, Cluster.MAX_STALENESS_NANOS, SECONDS.toNanos(1));
     SimulatedRouter router =
         cluster.getRouters().stream()
-            .filter(
-                candidate -> candidate.getMachine().getSite().equals(copy.getMachine().getSite()))
+            .filter(candidate ->
+                candidate.getMachine().getSite().equals(replica.getMachine().getSite()))
             .findFirst()
             .orElseThrow();
     pendingCount++;
     router.call(
-        copy,
+        replica,
         List.of(
-            new Request.Read(pin, ListProgram.createFullScan(copy.getShard(), Integer.MAX_VALUE))),
-        reply -> handleReply(copy, reply));
+            new Request.Read(
+                options, ListProgram.createFullScan(replica.getShard(), Integer.MAX_VALUE))),
+        reply -> handleReply(replica, reply));
   }
 
-  private void handleReply(SimulatedNode copy, Reply reply) {
+  private void handleReply(SimulatedNode replica, Reply reply) {
     pendingCount--;
     if (!(reply instanceof Reply.Rows(Page page, _))) {
-      unreadCopies.put(copy, reply.toString());
+      unreadReplicas.put(replica, reply.toString());
       return;
     }
-    unreadCopies.remove(copy);
+    unreadReplicas.remove(replica);
     if (!Arrays.equals(
-        rowsByShard.computeIfAbsent(copy.getShard(), _ -> page.output()), page.output())) {
+        rowsByShard.computeIfAbsent(replica.getShard(), _ -> page.output()), page.output())) {
       throw new InvariantViolation(
-          "ReplicaConvergence", copy + " differs from another copy of its shard");
+          "ReplicaConvergence", replica + " differs from another replica of its shard");
     }
   }
 }

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** The nodes and routers of three sites, with the checks that watch them while they run. */
 public final class SimulatedCluster {
   public static final List<String> SITES = List.of("a", "b", "c");
-  public static final int COPY_COUNT = 5;
+  public static final int REPLICA_COUNT = 5;
   private static final long INITIAL_POSITION = 1_800_000_000_000_000_000L;
 
   private final ClusterConfig config;
@@ -105,21 +105,21 @@ public final class SimulatedCluster {
         .orElseThrow();
   }
 
-  /** Returns the copies of {@code shard} in order of preference as its primary. */
-  public List<SimulatedNode> getCopies(int shard) {
-    return nodes.subList(shard * COPY_COUNT, (shard + 1) * COPY_COUNT);
+  /** Returns the replicas of {@code shard} in order of preference as its primary. */
+  public List<SimulatedNode> getReplicas(int shard) {
+    return nodes.subList(shard * REPLICA_COUNT, (shard + 1) * REPLICA_COUNT);
   }
 
   /** Returns the running primary of {@code shard} with the highest term, or null. */
   public @Nullable SimulatedNode findPrimary(int shard) {
     SimulatedNode primary = null;
     long highestTerm = -1;
-    for (SimulatedNode copy : getCopies(shard)) {
-      NodeStatus status = copy.findStatus();
+    for (SimulatedNode replica : getReplicas(shard)) {
+      NodeStatus status = replica.findStatus();
       if (status != null
           && status.role() == NodeStatus.Role.PRIMARY
           && status.replication().term() > highestTerm) {
-        primary = copy;
+        primary = replica;
         highestTerm = status.replication().term();
       }
     }
@@ -150,15 +150,15 @@ public final class SimulatedCluster {
     return machine;
   }
 
-  /** Places copies 2+2+1, rotated by shard, with the two-copy sites first. */
+  /** Places replicas 2+2+1, rotated by shard, with the two-replica sites first. */
   private static Topology createTopology(ClusterConfig config) {
     List<NodeSpec> nodes = new ArrayList<>();
     for (int shard = 0; shard < config.shardCount(); shard++) {
-      for (int copy = 0; copy < COPY_COUNT; copy++) {
-        String site = SITES.get((shard + (copy == 4 ? 2 : copy % 2)) % SITES.size());
+      for (int replica = 0; replica < REPLICA_COUNT; replica++) {
+        String site = SITES.get((shard + (replica == 4 ? 2 : replica % 2)) % SITES.size());
         nodes.add(
             new NodeSpec(
-                "shard-%d-%s-%d".formatted(shard, site, copy / 2 % 2), site, shard, "", 0));
+                "shard-%d-%s-%d".formatted(shard, site, replica / 2 % 2), site, shard, "", 0));
       }
     }
     List<RouterSpec> routers = new ArrayList<>();

@@ -11,10 +11,10 @@ import io.cellgate.node.NodeStatus;
 import io.cellgate.simulation.runtime.InvariantViolation;
 import io.cellgate.simulation.runtime.Scheduler;
 import io.cellgate.simulation.workload.ListProgram;
-import io.cellgate.transport.protocol.FreezeTerms;
-import io.cellgate.transport.protocol.FrozenCutStatus;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
+import io.cellgate.transport.protocol.RetainedSnapshotStatus;
+import io.cellgate.transport.protocol.RetentionOptions;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -27,11 +27,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds a replicated cut of one shard as an export does, and requires that every copy which serves
- * it returns the same rows.
+ * Holds a replicated cut of one shard as an export does, and requires that every replica which
+ * serves it returns the same rows.
  */
 public final class SimulatedExport {
-  public static final long FROZEN_ID = 7;
+  public static final long SNAPSHOT_ID = 7;
 
   private static final long LEASE_NANOS = MINUTES.toNanos(10);
   private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(700);
@@ -39,9 +39,9 @@ public final class SimulatedExport {
   private final SimulatedCluster cluster;
   private final Scheduler scheduler;
   private final RandomGenerator random;
-  private final List<SimulatedNode> copies;
+  private final List<SimulatedNode> replicas;
   private final ShardRequest fullScan;
-  private final Set<SimulatedNode> scannedCopies = new HashSet<>();
+  private final Set<SimulatedNode> scannedReplicas = new HashSet<>();
   private byte @Nullable [] expectedRows;
   private long leaseNanos = LEASE_NANOS;
 
@@ -50,69 +50,72 @@ public final class SimulatedExport {
     this.cluster = cluster;
     this.scheduler = scheduler;
     this.random = random;
-    this.copies = cluster.getCopies(shard);
+    this.replicas = cluster.getReplicas(shard);
     this.fullScan = ListProgram.createFullScan(shard, Integer.MAX_VALUE);
   }
 
-  /** Freezes the newest cut on {@code holders}, and from then on renews and scans it. */
+  /** Retains the newest cut on {@code holders}, and from then on renews and scans it. */
   public void start(List<SimulatedNode> holders) {
     long position =
-        copies.stream()
+        replicas.stream()
             .map(SimulatedNode::findStatus)
             .filter(Objects::nonNull)
             .mapToLong(NodeStatus::closedPosition)
             .max()
             .orElse(0);
-    Request.Pin pin = new Request.Pin(position, Cluster.MAX_STALENESS_NANOS, SECONDS.toNanos(1));
-    FreezeTerms terms =
-        new FreezeTerms(FROZEN_ID, "export", LEASE_NANOS, FreezeTerms.DEFAULT_DISK_BUDGET_BYTES);
+    Request.ReadOptions options =
+        new Request.ReadOptions(position, Cluster.MAX_STALENESS_NANOS, SECONDS.toNanos(1));
+    RetentionOptions terms =
+        new RetentionOptions(
+            SNAPSHOT_ID, "export", LEASE_NANOS, RetentionOptions.DEFAULT_DISK_BUDGET_BYTES);
     for (SimulatedNode holder : holders) {
-      callCopy(holder, new Request.Freeze(pin, terms, true), _ -> {});
-      callCopy(holder, new Request.Read(pin, fullScan), reply -> checkRows(holder, reply));
+      callReplica(holder, new Request.RetainSnapshot(options, terms, true), _ -> {});
+      callReplica(holder, new Request.Read(options, fullScan), reply -> checkRows(holder, reply));
     }
     scheduler.schedule(INTERVAL_NANOS, this::renewAndScan);
   }
 
   public List<SimulatedNode> getHolders() {
-    return copies.stream()
-        .filter(copy -> findCut(copy).anyMatch(FrozenCutStatus::durable))
+    return replicas.stream()
+        .filter(replica -> findCut(replica).anyMatch(RetainedSnapshotStatus::durable))
         .toList();
   }
 
   /** Describes a site that has no holder while another has one, or a holder not yet scanned. */
   public @Nullable String findMissingHolder() {
     List<SimulatedNode> holders = getHolders();
-    long siteCount = holders.stream().map(copy -> copy.getMachine().getSite()).distinct().count();
+    long siteCount =
+        holders.stream().map(replica -> replica.getMachine().getSite()).distinct().count();
     if (!holders.isEmpty() && siteCount < SimulatedCluster.SITES.size()) {
       return "only " + holders + " hold the export's cut";
     }
     return holders.stream()
-        .filter(copy -> !scannedCopies.contains(copy))
-        .filter(copy -> !copy.equals(cluster.findPrimary(copy.getShard())))
-        .map(copy -> copy + " holds the export's cut and does not serve it")
+        .filter(replica -> !scannedReplicas.contains(replica))
+        .filter(replica -> !replica.equals(cluster.findPrimary(replica.getShard())))
+        .map(replica -> replica + " holds the export's cut and does not serve it")
         .findFirst()
         .orElse(null);
   }
 
-  /** Sends the release once, so a copy that is unreachable now does not get it. */
+  /** Sends the release once, so a replica that is unreachable now does not get it. */
   public void releaseCut() {
     leaseNanos = 0;
     sendLeases();
   }
 
-  /** Describes a copy that holds or is receiving the cut; else null. */
-  public @Nullable String findRemainingCopy() {
-    return copies.stream()
-        .filter(copy -> findCut(copy).findAny().isPresent())
-        .map(copy -> copy + " still has the export's cut")
+  /** Describes a replica that holds or is receiving the cut; else null. */
+  public @Nullable String findRemainingReplica() {
+    return replicas.stream()
+        .filter(replica -> findCut(replica).findAny().isPresent())
+        .map(replica -> replica + " still has the export's cut")
         .findFirst()
         .orElse(null);
   }
 
-  private static Stream<FrozenCutStatus> findCut(SimulatedNode copy) {
-    return Optional.ofNullable(copy.findStatus()).stream()
-        .flatMap(status -> status.frozenCuts().stream())
-        .filter(cut -> cut.id() == FROZEN_ID);
+  private static Stream<RetainedSnapshotStatus> findCut(SimulatedNode replica) {
+    return Optional.ofNullable(replica.findStatus()).stream()
+        .flatMap(status -> status.retainedSnapshots().stream())
+        .filter(cut -> cut.id() == SNAPSHOT_ID);
   }
 
   private void renewAndScan() {
@@ -121,43 +124,43 @@ public final class SimulatedExport {
     }
     scheduler.schedule(INTERVAL_NANOS, this::renewAndScan);
     sendLeases();
-    scannedCopies.retainAll(getHolders());
-    for (SimulatedNode copy : getHolders()) {
-      callCopy(
-          copy,
-          new Request.ScanFrozen(FROZEN_ID, false, fullScan),
+    scannedReplicas.retainAll(getHolders());
+    for (SimulatedNode replica : getHolders()) {
+      callReplica(
+          replica,
+          new Request.ScanSnapshot(SNAPSHOT_ID, false, fullScan),
           reply -> {
-            if (checkRows(copy, reply)) {
-              scannedCopies.add(copy);
+            if (checkRows(replica, reply)) {
+              scannedReplicas.add(replica);
             }
           });
     }
   }
 
   private void sendLeases() {
-    copies.forEach(
-        copy -> callCopy(copy, new Request.RenewFrozen(FROZEN_ID, leaseNanos, true), _ -> {}));
+    replicas.forEach(replica ->
+        callReplica(replica, new Request.RenewSnapshot(SNAPSHOT_ID, leaseNanos, true), _ -> {}));
   }
 
   /** Returns whether {@code reply} has rows. */
-  private boolean checkRows(SimulatedNode copy, Reply reply) {
+  private boolean checkRows(SimulatedNode replica, Reply reply) {
     if (!(reply instanceof Reply.Rows(Page page, _))) {
       return false;
     }
     if (expectedRows == null) {
       expectedRows = page.output();
     } else if (!Arrays.equals(expectedRows, page.output())) {
-      throw new InvariantViolation("ExportCut", copy + " has other rows at the export's cut");
+      throw new InvariantViolation("ExportCut", replica + " has other rows at the export's cut");
     }
     return true;
   }
 
   /** Borrows the process and the network of a running router. */
-  private void callCopy(SimulatedNode copy, Request request, Consumer<Reply> callback) {
+  private void callReplica(SimulatedNode replica, Request request, Consumer<Reply> callback) {
     List<SimulatedRouter> routers =
         cluster.getRouters().stream().filter(router -> router.findGateway() != null).toList();
     if (!routers.isEmpty()) {
-      routers.get(random.nextInt(routers.size())).call(copy, List.of(request), callback);
+      routers.get(random.nextInt(routers.size())).call(replica, List.of(request), callback);
     }
   }
 }

@@ -20,7 +20,7 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One copy of a shard: the production node and log, on simulated storage. */
+/** One replica of a shard: the production node and log, on simulated storage. */
 public final class SimulatedNode extends Member {
   /** A node's data directory. */
   public record DataDirectory(SimulatedDisk log, SimulatedEngineFiles engine) {
@@ -43,7 +43,7 @@ public final class SimulatedNode extends Member {
   private final NodeSpec spec;
   private final SplittableRandom random;
   private DataDirectory data = DataDirectory.createEmpty();
-  private SimulatedDisk mirror = new SimulatedDisk();
+  private SimulatedDisk rollbackRecord = new SimulatedDisk();
   private @Nullable Program program;
   private boolean firstStart = true;
   private boolean lostData;
@@ -79,7 +79,7 @@ public final class SimulatedNode extends Member {
   public void losePower() {
     super.losePower();
     data.log().losePower(random);
-    mirror = new SimulatedDisk();
+    rollbackRecord = new SimulatedDisk();
   }
 
   /** Kills the process and swaps its data directory, for an old one or an empty one. */
@@ -96,7 +96,7 @@ public final class SimulatedNode extends Member {
     lostData = true;
   }
 
-  /** Returns whether the copy lost data and has not been seen verified since. */
+  /** Returns whether the replica lost data and has not been seen verified since. */
   public boolean isMissingData() {
     NodeStatus status = findStatus();
     lostData &= status == null || status.role() == NodeStatus.Role.RECOVERING;
@@ -116,7 +116,7 @@ public final class SimulatedNode extends Member {
             network,
             clock,
             logDisk,
-            mirror.attach(process, _ -> {}),
+            rollbackRecord.attach(process, _ -> {}),
             cluster.getCounters());
     ReplicatedLog.Factory logFactory =
         RaftLog.createFactory(environment, cluster.getConfig().replication(), firstStart);
@@ -141,7 +141,7 @@ public final class SimulatedNode extends Member {
     program = new Program(process, node);
   }
 
-  /** Does what the node command does with a damaged log. A torn tail must never look like one. */
+  /** Does what the node command does with a corrupted log. A torn tail must never look like one. */
   private void handleException(SimulatedProcess process, RuntimeException exception) {
     if (exception instanceof LogCorruptedException && data.log().isCorrupted()) {
       replaceData(DataDirectory.createEmpty());

@@ -17,9 +17,9 @@ public enum CommitStep {
   EXECUTE_AND_COMMIT,
   COMMIT,
   PREPARE,
-  /** A primary's answer to a commit, a PREPARE or an inquiry. */
+  /** A primary's answer to a commit, a PREPARE or a status query. */
   OUTCOME,
-  INQUIRE,
+  GET_TRANSACTION_STATUS,
   RESOLVE;
 
   /** Returns the step that {@code message} is, or null. */
@@ -32,7 +32,7 @@ public enum CommitStep {
       case Request.Commit commit -> commit.participants().size() == 1 ? COMMIT : PREPARE;
       case Request.ExecuteAndPrepare _ -> PREPARE;
       case Reply.Outcome _ -> OUTCOME;
-      case Request.Inquire _ -> INQUIRE;
+      case Request.GetTransactionStatus _ -> GET_TRANSACTION_STATUS;
       case Request.Resolve _ -> RESOLVE;
       default -> null;
     };

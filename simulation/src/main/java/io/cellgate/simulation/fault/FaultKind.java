@@ -29,7 +29,7 @@ public enum FaultKind {
   OLD_DISK,
   EMPTY_DISK,
   CORRUPT_LOG,
-  /** Two copies fall behind, and then share a partition with a third that has lost its disk. */
+  /** Two replicas fall behind, and then share a partition with a third that has lost its disk. */
   DISK_LOSS_IN_QUORUM,
   /** A router hears old reports, so it keeps using a primary that was paused and replaced. */
   DEPOSED_PRIMARY,

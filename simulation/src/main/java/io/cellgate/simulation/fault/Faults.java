@@ -23,7 +23,7 @@ import java.util.random.RandomGenerator;
 /** Starts single faults. The result of each ends it. */
 final class Faults {
   /** Three lost disks can lose a committed entry, which no protocol can prevent. */
-  private static final int MAX_COPIES_MISSING_DATA = 2;
+  private static final int MAX_REPLICAS_MISSING_DATA = 2;
 
   private final SimulatedCluster cluster;
   private final SimulatedNetwork network;
@@ -63,7 +63,7 @@ final class Faults {
       case OLD_DISK -> applyToEach(targets.drawNodes(), this::restoreLater);
       case EMPTY_DISK -> applyToEach(targets.drawNodes(), this::wipeDisk);
       case CORRUPT_LOG ->
-          applyToEach(targets.drawCopies(1), node -> loseData(node, node::corruptLog));
+          applyToEach(targets.drawReplicas(1), node -> loseData(node, node::corruptLog));
       case DISK_LOSS_IN_QUORUM -> loseDiskInQuorum(durationNanos);
       case DEPOSED_PRIMARY -> deposeUnnoticed();
       case PRIMARY_TRANSFER -> applyToEach(List.of(targets.drawPrimary()), this::transferPrimary);
@@ -186,35 +186,37 @@ final class Faults {
     return loseData(node, () -> node.replaceData(DataDirectory.createEmpty()));
   }
 
-  /** Stops {@code node} and runs {@code damage}, unless its shard can afford no more of that. */
-  private Cancellable loseData(SimulatedNode node, Runnable damage) {
+  /**
+   * Stops {@code node} and runs {@code corruption}, unless its shard can afford no more of that.
+   */
+  private Cancellable loseData(SimulatedNode node, Runnable corruption) {
     long otherCount =
-        cluster.getCopies(node.getShard()).stream()
-            .filter(copy -> !copy.equals(node) && copy.isMissingData())
+        cluster.getReplicas(node.getShard()).stream()
+            .filter(replica -> !replica.equals(node) && replica.isMissingData())
             .count();
-    if (otherCount >= MAX_COPIES_MISSING_DATA) {
+    if (otherCount >= MAX_REPLICAS_MISSING_DATA) {
       return Cancellable.NONE;
     }
     Cancellable restart = stopMember(node, random.nextBoolean());
-    scheduler.trace("fault damages the disk of " + node);
-    damage.run();
+    scheduler.trace("fault corrupts the disk of " + node);
+    corruption.run();
     return restart;
   }
 
   private Cancellable loseDiskInQuorum(long durationNanos) {
-    List<SimulatedNode> copies = targets.drawCopies(SimulatedCluster.COPY_COUNT);
-    SimulatedNode target = copies.get(2);
+    List<SimulatedNode> replicas = targets.drawReplicas(SimulatedCluster.REPLICA_COUNT);
+    SimulatedNode target = replicas.get(2);
     Cancellable restore =
         random.nextBoolean() ? restoreLater(target) : () -> wipeDisk(target).cancel();
-    Cancellable[] partition = {partitionNodes(copies.subList(0, 2))};
+    Cancellable[] partition = {partitionNodes(replicas.subList(0, 2))};
     Cancellable secondPhase =
         scheduler.schedule(
             durationNanos / 4,
             () -> {
               partition[0].cancel();
               network.resetConnections(
-                  (machine, _) -> SimulatedCluster.getMachines(copies).contains(machine));
-              partition[0] = partitionNodes(copies.subList(0, 3));
+                  (machine, _) -> SimulatedCluster.getMachines(replicas).contains(machine));
+              partition[0] = partitionNodes(replicas.subList(0, 3));
               restore.cancel();
             });
     return () -> {
@@ -252,8 +254,8 @@ final class Faults {
   }
 
   private Cancellable transferPrimary(SimulatedNode node) {
-    int copyIndex = random.nextInt(SimulatedCluster.COPY_COUNT);
-    node.execute(shardNode -> shardNode.transferPrimary(copyIndex));
+    int replicaIndex = random.nextInt(SimulatedCluster.REPLICA_COUNT);
+    node.execute(shardNode -> shardNode.transferPrimary(replicaIndex));
     return Cancellable.NONE;
   }
 
@@ -275,7 +277,8 @@ final class Faults {
             MILLISECONDS.toNanos(500),
             () ->
                 repairs.add(
-                    applyToEach(targets.drawCopies(SimulatedCluster.COPY_COUNT), Member::pause))));
+                    applyToEach(
+                        targets.drawReplicas(SimulatedCluster.REPLICA_COUNT), Member::pause))));
     return () -> repairs.forEach(Cancellable::cancel);
   }
 

@@ -8,7 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
-/** Draws the processes that a fault hits: from one copy up to the whole cluster. */
+/** Draws the processes that a fault hits: from one replica up to the whole cluster. */
 final class TargetChooser {
   private final SimulatedCluster cluster;
   private final RandomGenerator random;
@@ -24,7 +24,7 @@ final class TargetChooser {
       case 3, 4, 5, 6 -> List.of(drawPrimary());
       case 7, 8 -> List.of(drawElement(cluster.getRouters()));
       case 9 -> List.of(drawPrimary(), drawElement(cluster.getRouters()));
-      case 10, 11 -> drawCopies(random.nextInt(2, SimulatedCluster.COPY_COUNT + 1));
+      case 10, 11 -> drawReplicas(random.nextInt(2, SimulatedCluster.REPLICA_COUNT + 1));
       case 12, 13, 14 -> cluster.getMembers(drawElement(SimulatedCluster.SITES));
       default -> cluster.getMembers();
     };
@@ -37,17 +37,17 @@ final class TargetChooser {
         .toList();
   }
 
-  /** Returns {@code count} copies of one shard, in random order. */
-  List<SimulatedNode> drawCopies(int count) {
-    List<SimulatedNode> copies = new ArrayList<>(cluster.getCopies(drawShard()));
-    Collections.shuffle(copies, random);
-    return copies.subList(0, count);
+  /** Returns {@code count} replicas of one shard, in random order. */
+  List<SimulatedNode> drawReplicas(int count) {
+    List<SimulatedNode> replicas = new ArrayList<>(cluster.getReplicas(drawShard()));
+    Collections.shuffle(replicas, random);
+    return replicas.subList(0, count);
   }
 
   SimulatedNode drawPrimary() {
     int shard = drawShard();
     SimulatedNode primary = cluster.findPrimary(shard);
-    return primary != null ? primary : drawElement(cluster.getCopies(shard));
+    return primary != null ? primary : drawElement(cluster.getReplicas(shard));
   }
 
   <T> T drawElement(List<T> elements) {

@@ -88,8 +88,8 @@ final class SimulatedConnection implements Connection {
     }
     long duplicateDelay = network.drawDuplicateDelay(service, message);
     if (duplicateDelay >= 0) {
-      byte[] copy = writer.toByteArray();
-      scheduler.schedule(duplicateDelay, () -> transmitMessage(copy, copy.length));
+      byte[] replica = writer.toByteArray();
+      scheduler.schedule(duplicateDelay, () -> transmitMessage(replica, replica.length));
     }
     transmitMessage(writer.getBuffer(), writer.getSize());
     network.notifySend(sender, remoteMachine, message);
@@ -143,8 +143,8 @@ final class SimulatedConnection implements Connection {
     if (handler != null && handler.isIdle()) {
       lastIdleTime = scheduler.getTime();
     }
-    if (scheduler.getTime() - Math.max(lastHeardTime, lastIdleTime) >= SILENCE_TIMEOUT_NANOS
-        || scheduler.getTime() - lastHeardTime >= IDLE_SILENCE_TIMEOUT_NANOS) {
+    if (scheduler.getTime() - Math.max(lastHeardTime, lastIdleTime) >= LIVENESS_TIMEOUT_NANOS
+        || scheduler.getTime() - lastHeardTime >= IDLE_LIVENESS_TIMEOUT_NANOS) {
       lastHeardTime = scheduler.getTime();
       reset();
     }

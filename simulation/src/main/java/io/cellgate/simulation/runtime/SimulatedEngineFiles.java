@@ -23,7 +23,7 @@ public final class SimulatedEngineFiles {
 
   private final List<Batch> unflushedBatches = new ArrayList<>();
   private final List<Checkpoint> storedCheckpoints = new ArrayList<>();
-  private final Set<Checkpoint> damagedCheckpoints = new HashSet<>();
+  private final Set<Checkpoint> corruptedCheckpoints = new HashSet<>();
   private MemoryEngine durable = new MemoryEngine();
   private int openReaderCount;
   private boolean full;
@@ -46,8 +46,8 @@ public final class SimulatedEngineFiles {
   }
 
   /** Makes every scan of the checkpoints that exist now find a bad checksum. */
-  public void damageCheckpoints() {
-    damagedCheckpoints.addAll(storedCheckpoints);
+  public void corruptCheckpoints() {
+    corruptedCheckpoints.addAll(storedCheckpoints);
   }
 
   /** Makes writes fail as they do while compaction is behind. */
@@ -147,7 +147,7 @@ public final class SimulatedEngineFiles {
       return new MemoryCheckpoint(state) {
         @Override
         public Cursor scan(KeyRange range, boolean descending) {
-          if (damagedCheckpoints.contains(this)) {
+          if (corruptedCheckpoints.contains(this)) {
             throw new EngineCorruptedException("block checksum mismatch", null);
           }
           return super.scan(range, descending);

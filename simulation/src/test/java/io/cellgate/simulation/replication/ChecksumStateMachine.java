@@ -32,7 +32,7 @@ final class ChecksumStateMachine implements ReplicatedLog.Listener, SnapshotStor
     }
   }
 
-  private final SimulatedCopy copy;
+  private final SimulatedReplica replica;
   private final SimulatedProcess process;
   private final LogInvariants invariants;
   private final PositionClock clock;
@@ -48,12 +48,15 @@ final class ChecksumStateMachine implements ReplicatedLog.Listener, SnapshotStor
   private long proofIndex;
 
   ChecksumStateMachine(
-      SimulatedCopy copy, SimulatedProcess process, PositionClock clock, LogInvariants invariants) {
-    this.copy = copy;
+      SimulatedReplica replica,
+      SimulatedProcess process,
+      PositionClock clock,
+      LogInvariants invariants) {
+    this.replica = replica;
     this.process = process;
     this.clock = clock;
     this.invariants = invariants;
-    this.state = copy.storedState;
+    this.state = replica.storedState;
   }
 
   ReplicatedLog start(ReplicatedLog.Factory factory) {
@@ -67,7 +70,7 @@ final class ChecksumStateMachine implements ReplicatedLog.Listener, SnapshotStor
         MILLISECONDS.toNanos(300),
         () -> {
           if (!installing) {
-            copy.storedState = state;
+            replica.storedState = state;
             log.compactThrough(state.last());
           }
           flushPeriodically();
@@ -78,7 +81,7 @@ final class ChecksumStateMachine implements ReplicatedLog.Listener, SnapshotStor
     return primary;
   }
 
-  /** Returns whether this copy is primary and has applied its term's first entry. */
+  /** Returns whether this replica is primary and has applied its term's first entry. */
   boolean isServing() {
     return primary && state.last().index() >= firstIndex;
   }
@@ -119,7 +122,7 @@ final class ChecksumStateMachine implements ReplicatedLog.Listener, SnapshotStor
   @Override
   public void onElected(long term, long termFirstIndex) {
     assertThat(primary).isFalse();
-    invariants.checkElection(copy, term, termFirstIndex);
+    invariants.checkElection(replica, term, termFirstIndex);
     primary = true;
     firstIndex = termFirstIndex;
   }
@@ -139,7 +142,7 @@ final class ChecksumStateMachine implements ReplicatedLog.Listener, SnapshotStor
     proofIndex = index;
     // Real time is read first, because the process can stall just after it reads its own clock.
     long realTime = invariants.getRealTime();
-    invariants.checkProof(index, realTime - (long) (getProofAgeNanos() / (1 + copy.clockDrift)));
+    invariants.checkProof(index, realTime - (long) (getProofAgeNanos() / (1 + replica.clockDrift)));
   }
 
   @Override
@@ -195,7 +198,7 @@ final class ChecksumStateMachine implements ReplicatedLog.Listener, SnapshotStor
       assertThat(image.last().index()).isGreaterThan(state.last().index());
       installing = true;
       runOperation(
-          () -> copy.storedState = image,
+          () -> replica.storedState = image,
           () -> {
             state = image;
             invariants.checkState(state);

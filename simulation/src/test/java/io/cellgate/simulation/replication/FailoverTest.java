@@ -16,11 +16,11 @@ final class FailoverTest {
   private static final int SHARDS_PER_SITE = 85;
 
   @Test
-  void preferredCopyWinsTheFirstElectionEvenIfItStartsLast() {
+  void preferredReplicaWinsTheFirstElectionEvenIfItStartsLast() {
     SimulatedShard shard = new SimulatedShard(1, 40, SimulatedShard.SMALL_OPTIONS);
-    shard.getCopies(1, 2, 3, 4).forEach(copy -> copy.start(/* createCluster= */ true));
+    shard.getReplicas(1, 2, 3, 4).forEach(replica -> replica.start(/* createCluster= */ true));
     shard.assertNoProgress();
-    shard.getCopy(0).start(/* createCluster= */ true);
+    shard.getReplica(0).start(/* createCluster= */ true);
     assertThat(shard.waitUntil("a primary", () -> shard.getPrimaryIndex() == 0)).isLessThan(700);
   }
 
@@ -49,9 +49,9 @@ final class FailoverTest {
     shard.startWrites();
     shard.runFor(shard.random.nextInt(200, 400));
     if (partitioned) {
-      shard.isolate(shard.getCopies(0, 1));
+      shard.isolate(shard.getReplicas(0, 1));
     } else {
-      shard.getCopies(0, 1).forEach(SimulatedCopy::powerOff);
+      shard.getReplicas(0, 1).forEach(SimulatedReplica::powerOff);
     }
     return shard.waitUntil("a new primary", () -> shard.getPrimaryIndex() >= 2);
   }
@@ -59,11 +59,11 @@ final class FailoverTest {
   @Test
   void onlySurvivorWithTheLongestLogWinsWithoutWaitingForItsTurn() {
     SimulatedShard shard = SimulatedShard.create();
-    shard.getCopy(1).powerOff();
+    shard.getReplica(1).powerOff();
     shard.network.partition((from, to) -> from.getSite().equals("a") && to.getSite().equals("b"));
-    shard.write(shard.getCopy(0), 1);
+    shard.write(shard.getReplica(0), 1);
     shard.runFor(60);
-    shard.getCopy(0).powerOff();
+    shard.getReplica(0).powerOff();
     assertThat(shard.waitUntil("a new primary", () -> shard.getPrimaryIndex() == 4))
         .isLessThan(1200);
   }
@@ -71,20 +71,21 @@ final class FailoverTest {
   @Test
   void electionCompletesWhenEveryFsyncOutlastsTheRetryInterval() {
     SimulatedShard shard = SimulatedShard.create();
-    shard.copies.forEach(copy -> copy.machine.setDiskLatencyNanos(MILLISECONDS.toNanos(500)));
-    shard.getCopies(0, 1).forEach(SimulatedCopy::powerOff);
+    shard.replicas.forEach(
+        replica -> replica.machine.setDiskLatencyNanos(MILLISECONDS.toNanos(500)));
+    shard.getReplicas(0, 1).forEach(SimulatedReplica::powerOff);
     shard.waitUntilHealthy();
     int electionCount = shard.invariants.getElectionCount();
     shard.runFor(4000);
-    assertThat(shard.getCopy(shard.getPrimaryIndex()).log.hasLease()).isTrue();
+    assertThat(shard.getReplica(shard.getPrimaryIndex()).log.hasLease()).isTrue();
     assertThat(shard.invariants.getElectionCount()).isEqualTo(electionCount);
   }
 
   @Test
   void isolatedPrimaryLosesItsLeaseAndItsUncommittedEntry() {
     SimulatedShard shard = SimulatedShard.create();
-    SimulatedCopy primary = shard.getCopy(0);
-    Cancellable partition = shard.isolate(shard.getCopies(0, 1));
+    SimulatedReplica primary = shard.getReplica(0);
+    Cancellable partition = shard.isolate(shard.getReplicas(0, 1));
     EntryId uncommitted = shard.write(primary, 100);
     assertThat(primary.log.getCommitted().index()).isLessThan(uncommitted.index());
     assertThat(shard.waitUntil("lease expiry", () -> !primary.log.hasLease())).isLessThan(800);
@@ -98,9 +99,9 @@ final class FailoverTest {
   }
 
   @Test
-  void returningCopyDoesNotDisturbThePrimary() {
+  void returningReplicaDoesNotDisturbThePrimary() {
     SimulatedShard shard = SimulatedShard.create();
-    Cancellable partition = shard.isolate(shard.getCopies(2, 3));
+    Cancellable partition = shard.isolate(shard.getReplicas(2, 3));
     shard.runFor(10_000);
     partition.cancel();
     shard.waitUntilHealthy();
@@ -110,11 +111,11 @@ final class FailoverTest {
   @Test
   void restartedVotersHonorTheLeaseThatTheyPromised() {
     SimulatedShard shard = SimulatedShard.create();
-    // Copy 4 stops hearing the primary and campaigns, while 2 and 3 keep the lease alive.
+    // Replica 4 stops hearing the primary and campaigns, while 2 and 3 keep the lease alive.
     shard.network.partition((from, to) -> from.getSite().equals("a") && to.getSite().equals("c"));
     shard.runFor(1200);
-    shard.isolate(shard.getCopies(0, 1));
-    shard.getCopies(2, 3).forEach(SimulatedCopy::restart);
+    shard.isolate(shard.getReplicas(0, 1));
+    shard.getReplicas(2, 3).forEach(SimulatedReplica::restart);
     assertThat(shard.waitUntil("a new primary", () -> shard.getPrimaryIndex() >= 2))
         .isGreaterThan(ReplicatedLog.LEASE_NANOS / 1_000_000);
   }
@@ -122,10 +123,10 @@ final class FailoverTest {
   @Test
   void transferLosesNoEntryAndMakesNoPositionJump() {
     SimulatedShard shard = SimulatedShard.create();
-    SimulatedCopy target = shard.getCopy(3);
+    SimulatedReplica target = shard.getReplica(3);
     shard.startWrites();
     shard.runFor(500);
-    shard.getCopy(0).log.transferPrimary(3);
+    shard.getReplica(0).log.transferPrimary(3);
     assertThat(shard.waitUntil("the transfer", target.stateMachine::isPrimary)).isLessThan(100);
     shard.runFor(500);
     shard.stopWrites();
@@ -138,14 +139,14 @@ final class FailoverTest {
   }
 
   @Test
-  void roleReturnsToThePreferredCopyUnlessItDrains() {
+  void roleReturnsToThePreferredReplicaUnlessItDrains() {
     SimulatedShard shard = SimulatedShard.create();
     shard.startWrites();
-    shard.getCopy(0).log.setDraining(true);
+    shard.getReplica(0).log.setDraining(true);
     shard.waitUntil("a handover", () -> shard.getPrimaryIndex() == 1);
     shard.runFor(20_000);
     assertThat(shard.getPrimaryIndex()).isOne();
-    shard.getCopy(0).log.setDraining(false);
+    shard.getReplica(0).log.setDraining(false);
     assertThat(shard.waitUntil("the failback", () -> shard.getPrimaryIndex() == 0))
         .isBetween(5000L, 8500L);
     shard.stopWrites();
@@ -154,11 +155,11 @@ final class FailoverTest {
   }
 
   @Test
-  void copyThatLagsInApplyingIsNotMadePrimary() {
+  void replicaThatLagsInApplyingIsNotMadePrimary() {
     SimulatedShard shard = SimulatedShard.create();
-    shard.getCopy(1).stateMachine.setApplySuspended(true);
+    shard.getReplica(1).stateMachine.setApplySuspended(true);
     shard.runFor(3000);
-    shard.getCopy(0).kill();
+    shard.getReplica(0).kill();
     shard.runFor(20_000);
     assertThat(shard.getPrimaryIndex()).isEqualTo(2);
   }
@@ -166,7 +167,7 @@ final class FailoverTest {
   @Test
   void primaryWithAStalledDiskCommitsNothingAndHandsOver() {
     SimulatedShard shard = SimulatedShard.create();
-    SimulatedCopy primary = shard.getCopy(0);
+    SimulatedReplica primary = shard.getReplica(0);
     primary.machine.setDiskLatencyNanos(SECONDS.toNanos(10_000));
     shard.runFor(100);
     EntryId entry = shard.write(primary, 100);

@@ -10,28 +10,28 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
-/** The safety properties of one shard's log, checked as its copies report events. */
+/** The safety properties of one shard's log, checked as its replicas report events. */
 final class LogInvariants {
   /** Allows for rounding in the conversion between a drifting clock and real time. */
   private static final long ROUNDING_NANOS = 10;
 
-  /** {@code state} is null for an entry applied before {@link #forgetCommits}. */
+  /** {@code state} is null for an entry applied before {@link #expireCommits}. */
   private record Commit(State state, long time) {}
 
   private final Scheduler scheduler;
-  private final List<SimulatedCopy> copies;
+  private final List<SimulatedReplica> replicas;
   private final List<Commit> commits = new ArrayList<>();
   private final NavigableMap<Long, String> primaryByTerm = new TreeMap<>();
   private final NavigableMap<Long, Long> highestSnapshotByTerm = new TreeMap<>();
 
-  LogInvariants(Scheduler scheduler, List<SimulatedCopy> copies) {
+  LogInvariants(Scheduler scheduler, List<SimulatedReplica> replicas) {
     this.scheduler = scheduler;
-    this.copies = copies;
-    forgetCommits();
+    this.replicas = replicas;
+    expireCommits();
   }
 
   /** Permits a different history from here on, as after accepted data loss. */
-  void forgetCommits() {
+  void expireCommits() {
     commits.clear();
     commits.add(new Commit(State.INITIAL, 0));
   }
@@ -60,7 +60,9 @@ final class LogInvariants {
       commits.add(new Commit(null, 0));
     }
     commits.add(new Commit(state, scheduler.getTime()));
-    if (copies.stream().filter(copy -> copy.syncedPositions.contains(entry.position())).count()
+    if (replicas.stream()
+            .filter(replica -> replica.syncedPositions.contains(entry.position()))
+            .count()
         < 3) {
       throw new InvariantViolation("Durability", entry + " is synced on fewer than three disks");
     }
@@ -74,15 +76,15 @@ final class LogInvariants {
     highestSnapshotByTerm.merge(term, position, Math::max);
   }
 
-  void checkElection(SimulatedCopy winner, long term, long firstIndex) {
+  void checkElection(SimulatedReplica winner, long term, long firstIndex) {
     String earlier = primaryByTerm.put(term, winner.getId());
     if (earlier != null) {
       throw new InvariantViolation("OneElectionPerTerm", earlier + " already won term " + term);
     }
-    for (SimulatedCopy copy : copies) {
-      if (copy.isAlive() && copy.log.getTerm() < term && copy.log.hasLease()) {
+    for (SimulatedReplica replica : replicas) {
+      if (replica.isAlive() && replica.log.getTerm() < term && replica.log.hasLease()) {
         throw new InvariantViolation(
-            "ExclusiveLease", copy.getId() + " has a lease as term " + term + " starts");
+            "ExclusiveLease", replica.getId() + " has a lease as term " + term + " starts");
       }
     }
     if (term == primaryByTerm.lastKey() && firstIndex < commits.size()) {

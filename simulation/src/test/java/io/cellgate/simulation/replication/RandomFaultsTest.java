@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.replication.peer.PeerLinks;
-import io.cellgate.simulation.replication.SimulatedCopy.Backup;
+import io.cellgate.simulation.replication.SimulatedReplica.Backup;
 import io.cellgate.simulation.runtime.Machine;
 import io.cellgate.simulation.runtime.SimulatedDisk;
 import io.cellgate.simulation.runtime.SimulatedProcess;
@@ -29,7 +29,7 @@ import org.junit.jupiter.api.Test;
  */
 final class RandomFaultsTest {
   private static final int FAULT_COUNT = 60;
-  private static final int MAX_DAMAGED_DISKS = 2;
+  private static final int MAX_CORRUPTED_DISKS = 2;
 
   @Test
   void keepsInvariantsAndRecovers() {
@@ -59,10 +59,10 @@ final class RandomFaultsTest {
   private static final class Run {
     private final SimulatedShard shard;
     private final SplittableRandom random;
-    private final Map<SimulatedCopy, Backup> backups = new HashMap<>();
+    private final Map<SimulatedReplica, Backup> backups = new HashMap<>();
 
-    /** The copies whose disks lost data, and that have not been verified since. */
-    private final List<SimulatedCopy> damaged = new ArrayList<>();
+    /** The replicas whose disks lost data, and that have not been verified since. */
+    private final List<SimulatedReplica> corrupted = new ArrayList<>();
 
     Run(long seed) {
       random = new SplittableRandom(~seed);
@@ -74,30 +74,30 @@ final class RandomFaultsTest {
           (service, _) -> service == Service.REPLICATION && random.nextInt(100) == 0);
       shard.createCluster().startWrites();
       // Each run uses a random subset of the faults, so that rare combinations become frequent.
-      List<Consumer<SimulatedCopy>> faults = new ArrayList<>(listFaults());
+      List<Consumer<SimulatedReplica>> faults = new ArrayList<>(listFaults());
       Collections.shuffle(faults, random);
       int faultKindCount = random.nextInt(2, faults.size() + 1);
       for (int count = 0; count < FAULT_COUNT; count++) {
-        damaged.removeIf(SimulatedCopy::isVerified);
+        corrupted.removeIf(SimulatedReplica::isVerified);
         int primary = shard.getPrimaryIndex();
         int target = primary >= 0 && random.nextInt(3) == 0 ? primary : random.nextInt(5);
         int kind = random.nextInt(faultKindCount);
-        shard.scheduler.trace("fault on " + shard.getCopy(target).getId());
-        faults.get(kind).accept(shard.getCopy(target));
+        shard.scheduler.trace("fault on " + shard.getReplica(target).getId());
+        faults.get(kind).accept(shard.getReplica(target));
         shard.scheduler.runFor(drawDuration() / 2);
       }
       shard.runFor(15_000);
       shard.waitUntilHealthy();
-      assertThat(shard.copies).allMatch(SimulatedCopy::isVerified);
+      assertThat(shard.replicas).allMatch(SimulatedReplica::isVerified);
     }
 
-    private List<Consumer<SimulatedCopy>> listFaults() {
+    private List<Consumer<SimulatedReplica>> listFaults() {
       return List.of(
-          copy -> stopAndRestart(copy, SimulatedCopy::kill),
-          copy -> stopAndRestart(copy, SimulatedCopy::powerOff),
-          copy -> stopAndRestart(copy, SimulatedCopy::kill, drawSubset()),
-          copy -> stopAndRestart(copy, SimulatedCopy::powerOff, shard.copies),
-          copy -> damageDisk(copy, copy::wipe),
+          replica -> stopAndRestart(replica, SimulatedReplica::kill),
+          replica -> stopAndRestart(replica, SimulatedReplica::powerOff),
+          replica -> stopAndRestart(replica, SimulatedReplica::kill, drawSubset()),
+          replica -> stopAndRestart(replica, SimulatedReplica::powerOff, shard.replicas),
+          replica -> corruptDisk(replica, replica::wipe),
           this::backUpOrRestore,
           this::backUpOrRestore,
           this::corruptFile,
@@ -106,13 +106,15 @@ final class RandomFaultsTest {
           this::pause,
           this::stall,
           this::killAtNextSend,
-          copy -> undoLater(shard.isolate(List.of(copy))::cancel),
+          replica -> undoLater(shard.isolate(List.of(replica))::cancel),
           _ -> undoLater(shard.isolate(drawSubset())::cancel),
           _ -> undoLater(shard.network.partition(drawLinks())::cancel),
           _ -> undoLater(shard.network.delay(drawLinks(), drawDuration() / 2 + 1)::cancel),
           _ -> shard.network.resetConnections(drawLinks()),
-          _ -> shard.forEachRunningPrimary(copy -> copy.log.transferPrimary(random.nextInt(5))),
-          _ -> shard.forEachRunningPrimary(copy -> copy.stateMachine.serveHighestSnapshot()));
+          _ ->
+              shard.forEachRunningPrimary(
+                  replica -> replica.log.transferPrimary(random.nextInt(5))),
+          _ -> shard.forEachRunningPrimary(replica -> replica.stateMachine.serveHighestSnapshot()));
     }
 
     /** Draws from 1 ms to 8 s, with short durations as likely as long ones. */
@@ -120,12 +122,12 @@ final class RandomFaultsTest {
       return MILLISECONDS.toNanos(1) + random.nextLong(SECONDS.toNanos(8) >> random.nextInt(6));
     }
 
-    private List<SimulatedCopy> drawSubset() {
-      return shard.copies.stream().filter(_ -> random.nextBoolean()).toList();
+    private List<SimulatedReplica> drawSubset() {
+      return shard.replicas.stream().filter(_ -> random.nextBoolean()).toList();
     }
 
     private BiPredicate<Machine, Machine> drawLinks() {
-      List<Machine> machines = shard.copies.stream().map(copy -> copy.machine).toList();
+      List<Machine> machines = shard.replicas.stream().map(replica -> replica.machine).toList();
       int mask = random.nextInt();
       return (from, to) -> ((mask >> (5 * machines.indexOf(from) + machines.indexOf(to))) & 1) == 1;
     }
@@ -135,77 +137,78 @@ final class RandomFaultsTest {
     }
 
     private void stopAndRestart(
-        SimulatedCopy copy, Consumer<SimulatedCopy> stop, List<SimulatedCopy> others) {
-      stopAndRestart(copy, stop);
+        SimulatedReplica replica, Consumer<SimulatedReplica> stop, List<SimulatedReplica> others) {
+      stopAndRestart(replica, stop);
       others.forEach(other -> stopAndRestart(other, stop));
     }
 
-    private void stopAndRestart(SimulatedCopy copy, Consumer<SimulatedCopy> stop) {
+    private void stopAndRestart(SimulatedReplica replica, Consumer<SimulatedReplica> stop) {
       shard.forEachRunningPrimary(primary -> primary.stateMachine.serveHighestSnapshot());
-      stop.accept(copy);
+      stop.accept(replica);
       undoLater(() -> {
-        if (!copy.isAlive()) {
-          copy.disk.setFull(false);
-          copy.start();
+        if (!replica.isAlive()) {
+          replica.disk.setFull(false);
+          replica.start();
         }
       });
     }
 
-    private void damageDisk(SimulatedCopy copy, Runnable damage) {
-      if (damaged.size() < MAX_DAMAGED_DISKS) {
-        damaged.add(copy);
-        stopAndRestart(copy, random.nextBoolean() ? SimulatedCopy::kill : SimulatedCopy::powerOff);
-        damage.run();
+    private void corruptDisk(SimulatedReplica replica, Runnable corruption) {
+      if (corrupted.size() < MAX_CORRUPTED_DISKS) {
+        corrupted.add(replica);
+        stopAndRestart(
+            replica, random.nextBoolean() ? SimulatedReplica::kill : SimulatedReplica::powerOff);
+        corruption.run();
       }
     }
 
-    private void backUpOrRestore(SimulatedCopy copy) {
-      Backup backup = backups.get(copy);
+    private void backUpOrRestore(SimulatedReplica replica) {
+      Backup backup = backups.get(replica);
       if (backup == null || random.nextBoolean()) {
-        backups.put(copy, copy.createBackup());
+        backups.put(replica, replica.createBackup());
       } else {
-        damageDisk(copy, () -> copy.restore(backup));
+        corruptDisk(replica, () -> replica.restore(backup));
       }
     }
 
-    private void corruptFile(SimulatedCopy copy) {
+    private void corruptFile(SimulatedReplica replica) {
       shard.corruptionExpected = true;
-      damageDisk(copy, () -> copy.disk.corruptFile(random));
+      corruptDisk(replica, () -> replica.disk.corruptFile(random));
     }
 
-    private void fillDisk(SimulatedCopy copy) {
-      SimulatedDisk disk = copy.disk;
+    private void fillDisk(SimulatedReplica replica) {
+      SimulatedDisk disk = replica.disk;
       disk.setFull(true);
       undoLater(() -> disk.setFull(false));
     }
 
-    private void slowDisk(SimulatedCopy copy) {
-      copy.machine.setDiskLatencyNanos(drawDuration() / 4);
-      undoLater(() -> copy.machine.setDiskLatencyNanos(MILLISECONDS.toNanos(1)));
+    private void slowDisk(SimulatedReplica replica) {
+      replica.machine.setDiskLatencyNanos(drawDuration() / 4);
+      undoLater(() -> replica.machine.setDiskLatencyNanos(MILLISECONDS.toNanos(1)));
     }
 
-    private void pause(SimulatedCopy copy) {
-      SimulatedProcess process = copy.machine.getProcess();
+    private void pause(SimulatedReplica replica) {
+      SimulatedProcess process = replica.machine.getProcess();
       if (process != null) {
         process.pause();
         undoLater(process::resume);
       }
     }
 
-    private void stall(SimulatedCopy copy) {
-      if (copy.isAlive()) {
-        copy.machine.getProcess().stallAtClockRead(random.nextInt(1, 50), drawDuration() / 4);
+    private void stall(SimulatedReplica replica) {
+      if (replica.isAlive()) {
+        replica.machine.getProcess().stallAtClockRead(random.nextInt(1, 50), drawDuration() / 4);
       }
     }
 
     /** Cuts the power just after a message has left, which finds promises made before an fsync. */
-    private void killAtNextSend(SimulatedCopy copy) {
+    private void killAtNextSend(SimulatedReplica replica) {
       Cancellable listener =
           shard.network.addSendListener((sender, _, message) -> {
-            if (sender.getMachine().equals(copy.machine)
+            if (sender.getMachine().equals(replica.machine)
                 && message instanceof PeerLinks.Envelope
                 && random.nextInt(10) == 0) {
-              stopAndRestart(copy, SimulatedCopy::powerOff);
+              stopAndRestart(replica, SimulatedReplica::powerOff);
             }
           });
       undoLater(listener::cancel);

@@ -15,24 +15,24 @@ final class ReplicationTest {
 
   private final SimulatedShard shard = SimulatedShard.create();
 
-  private long waitUntilCommitted(SimulatedCopy copy, long position) {
-    return shard.waitUntil("the commit", () -> copy.log.getCommitted().position() >= position);
+  private long waitUntilCommitted(SimulatedReplica replica, long position) {
+    return shard.waitUntil("the commit", () -> replica.log.getCommitted().position() >= position);
   }
 
   @Test
   void remoteFollowerLearnsOfACommitBeforeThePrimary() {
     // The primary must first hear that its followers have become verified.
     shard.runFor(200);
-    EntryId entry = shard.write(shard.getCopy(0), 100);
-    long followerMillis = waitUntilCommitted(shard.getCopy(4), entry.position());
-    long primaryMillis = followerMillis + waitUntilCommitted(shard.getCopy(0), entry.position());
+    EntryId entry = shard.write(shard.getReplica(0), 100);
+    long followerMillis = waitUntilCommitted(shard.getReplica(4), entry.position());
+    long primaryMillis = followerMillis + waitUntilCommitted(shard.getReplica(0), entry.position());
     assertThat(followerMillis).isBetween(20L, 28L);
     assertThat(primaryMillis).isBetween(40L, 47L);
   }
 
   @Test
   void burstIsPipelinedAndSharesFsyncs() {
-    SimulatedCopy primary = shard.getCopy(0);
+    SimulatedReplica primary = shard.getReplica(0);
     long syncCount = primary.getCounter("replication_log_syncs_total");
     for (int count = 0; count < 1000; count++) {
       shard.write(primary, 100);
@@ -42,25 +42,27 @@ final class ReplicationTest {
   }
 
   @Test
-  void idleShardKeepsEveryCopyFreshAndAnIsolatedCopyGetsNoProof() {
-    SimulatedCopy isolated = shard.getCopy(4);
+  void idleShardKeepsEveryReplicaFreshAndAnIsolatedReplicaGetsNoProof() {
+    SimulatedReplica isolated = shard.getReplica(4);
     shard.isolate(List.of(isolated));
     shard.runFor(6000);
     assertThat(isolated.stateMachine.getProofAgeNanos()).isGreaterThan(SECONDS.toNanos(5));
-    assertThat(shard.getCopies(0, 1, 2, 3))
-        .allMatch(copy -> copy.stateMachine.getProofAgeNanos() < MILLISECONDS.toNanos(700));
+    assertThat(shard.getReplicas(0, 1, 2, 3))
+        .allMatch(replica -> replica.stateMachine.getProofAgeNanos() < MILLISECONDS.toNanos(700));
   }
 
   @Test
-  void requestedClosureAndProofArriveBeforeTheIdleInterval() {
+  void requestedClosedPositionAndProofArriveBeforeTheIdleInterval() {
     ReplicationOptions rarelyIdle =
         new ReplicationOptions(
             SECONDS.toNanos(2), SECONDS.toNanos(5), 4096, 16384, 4096, 1 << 20, 1 << 20);
     SimulatedShard quiet = new SimulatedShard(1, 40, rarelyIdle).createCluster();
-    SimulatedCopy follower = quiet.getCopy(4);
+    SimulatedReplica follower = quiet.getReplica(4);
     long position = follower.clock.getPosition();
-    follower.log.requestClosure(position);
-    assertThat(quiet.waitUntil("a closure", () -> follower.log.getClosure().position() >= position))
+    follower.log.requestClosedPosition(position);
+    assertThat(
+            quiet.waitUntil(
+                "a closed position", () -> follower.log.getClosedPosition().position() >= position))
         .isLessThan(60);
     quiet.runFor(150);
     follower.log.requestEntry();
@@ -73,9 +75,9 @@ final class ReplicationTest {
 
   @Test
   void requestForAFarPositionMovesNoClockAndEnds() {
-    SimulatedCopy primary = shard.getCopy(0);
+    SimulatedReplica primary = shard.getReplica(0);
     EntryId before = primary.log.getCommitted();
-    shard.getCopy(4).log.requestClosure(Long.MAX_VALUE);
+    shard.getReplica(4).log.requestClosedPosition(Long.MAX_VALUE);
     shard.runFor(2000);
     assertThat(primary.clock.getPosition() - before.position()).isLessThan(SECONDS.toNanos(3));
     assertThat(primary.log.getCommitted().index() - before.index()).isLessThan(6);
@@ -83,13 +85,14 @@ final class ReplicationTest {
 
   @Test
   void idleShardClosesPositionsWithFewEntries() {
-    SimulatedCopy follower = shard.getCopy(4);
+    SimulatedReplica follower = shard.getReplica(4);
     long firstIndex = follower.log.getCommitted().index();
     for (int step = 0; step < 200; step++) {
       shard.runFor(10);
       long closedPosition =
-          Math.max(follower.log.getClosure().position(), follower.log.getCommitted().position());
-      assertThat(shard.getCopy(0).clock.getPosition() - closedPosition)
+          Math.max(
+              follower.log.getClosedPosition().position(), follower.log.getCommitted().position());
+      assertThat(shard.getReplica(0).clock.getPosition() - closedPosition)
           .isLessThan(MILLISECONDS.toNanos(130));
     }
     assertThat(follower.log.getCommitted().index() - firstIndex).isLessThan(6);
@@ -97,35 +100,35 @@ final class ReplicationTest {
 
   @Test
   void followersClockRaisesThePositions() {
-    long raised = shard.getCopy(4).clock.getPosition() + SECONDS.toNanos(3600);
-    shard.getCopy(4).clock.observe(raised);
-    assertThat(waitUntilCommitted(shard.getCopy(2), raised)).isLessThan(200);
+    long raised = shard.getReplica(4).clock.getPosition() + SECONDS.toNanos(3600);
+    shard.getReplica(4).clock.observe(raised);
+    assertThat(waitUntilCommitted(shard.getReplica(2), raised)).isLessThan(200);
   }
 
-  private SimulatedCopy restartAfterOutage(long outageMillis) {
-    SimulatedCopy copy = shard.getCopy(4);
+  private SimulatedReplica restartAfterOutage(long outageMillis) {
+    SimulatedReplica replica = shard.getReplica(4);
     shard.startWrites();
     shard.runFor(5000);
-    copy.kill();
+    replica.kill();
     shard.runFor(outageMillis);
-    copy.start();
-    return copy;
+    replica.start();
+    return replica;
   }
 
   @Test
   void shortOutageCatchesUpByLog() {
-    SimulatedCopy copy = restartAfterOutage(500);
+    SimulatedReplica replica = restartAfterOutage(500);
     shard.waitUntilHealthy();
-    assertThat(copy.getCounter(SNAPSHOT_COUNTER)).isZero();
+    assertThat(replica.getCounter(SNAPSHOT_COUNTER)).isZero();
   }
 
   @Test
   void longOutageCatchesUpByOneSnapshot() {
-    SimulatedCopy copy = restartAfterOutage(10_000);
+    SimulatedReplica replica = restartAfterOutage(10_000);
     shard.waitUntilHealthy();
-    assertThat(copy.getCounter(SNAPSHOT_COUNTER)).isOne();
+    assertThat(replica.getCounter(SNAPSHOT_COUNTER)).isOne();
     shard.waitUntil(
-        "a closed image", () -> shard.getCopy(0).stateMachine.getOpenSourceCount() == 0);
+        "a closed image", () -> shard.getReplica(0).stateMachine.getOpenSourceCount() == 0);
   }
 
   @Test
@@ -134,31 +137,31 @@ final class ReplicationTest {
         new ReplicationOptions(
             MILLISECONDS.toNanos(50), SECONDS.toNanos(5), 4096, 16384, 4096, 1 << 20, 4000);
     SimulatedShard limited = new SimulatedShard(1, 40, slow).createCluster();
-    SimulatedCopy copy = limited.getCopy(4);
+    SimulatedReplica replica = limited.getReplica(4);
     limited.startWrites();
     limited.runFor(5000);
-    copy.wipe();
-    copy.start();
-    assertThat(limited.waitUntil("a snapshot", () -> copy.getCounter(SNAPSHOT_COUNTER) > 0))
+    replica.wipe();
+    replica.start();
+    assertThat(limited.waitUntil("a snapshot", () -> replica.getCounter(SNAPSHOT_COUNTER) > 0))
         .as("milliseconds for 20,000 bytes at 4,000 a second")
         .isGreaterThan(4000);
-    limited.waitUntil("verification", copy::isVerified);
-    assertThat(copy.getCounter(SNAPSHOT_COUNTER)).isOne();
+    limited.waitUntil("verification", replica::isVerified);
+    assertThat(replica.getCounter(SNAPSHOT_COUNTER)).isOne();
   }
 
   @Test
   void powerLossAtAnyPointOfASnapshotRecovers() {
     shard.startWrites();
-    SimulatedCopy copy = shard.getCopy(4);
+    SimulatedReplica replica = shard.getReplica(4);
     for (int delayMillis = 0; delayMillis < 6; delayMillis++) {
-      copy.kill();
+      replica.kill();
       shard.runFor(5000);
-      EntryId stored = copy.storedState.last();
-      copy.start();
-      shard.waitUntil("an installed image", () -> !copy.storedState.last().equals(stored));
+      EntryId stored = replica.storedState.last();
+      replica.start();
+      shard.waitUntil("an installed image", () -> !replica.storedState.last().equals(stored));
       shard.runFor(delayMillis);
-      copy.powerOff();
-      copy.start();
+      replica.powerOff();
+      replica.start();
       shard.waitUntilHealthy();
     }
   }

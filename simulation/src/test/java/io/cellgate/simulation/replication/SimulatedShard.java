@@ -38,8 +38,8 @@ final class SimulatedShard {
 
   final Scheduler scheduler =
       new Scheduler(Boolean.getBoolean("trace") ? System.out::println : null);
-  final List<SimulatedCopy> copies = new ArrayList<>();
-  final LogInvariants invariants = new LogInvariants(scheduler, copies);
+  final List<SimulatedReplica> replicas = new ArrayList<>();
+  final LogInvariants invariants = new LogInvariants(scheduler, replicas);
   final SplittableRandom random;
   final SimulatedNetwork network;
   final Topology topology;
@@ -64,46 +64,46 @@ final class SimulatedShard {
             .map(id -> new NodeSpec(id, id.substring(0, 1), 0, "localhost", 0))
             .toList();
     topology = new Topology(seed, SECONDS.toNanos(1000), nodes, List.of());
-    nodes.forEach(node -> copies.add(new SimulatedCopy(this, node)));
+    nodes.forEach(node -> replicas.add(new SimulatedReplica(this, node)));
   }
 
-  /** Returns a new shard with 40 ms round trips, once every copy is verified. */
+  /** Returns a new shard with 40 ms round trips, once every replica is verified. */
   static SimulatedShard create() {
     return new SimulatedShard(1, 40, SMALL_OPTIONS).createCluster();
   }
 
   SimulatedShard createCluster() {
-    copies.forEach(copy -> copy.start(/* createCluster= */ true));
+    replicas.forEach(replica -> replica.start(/* createCluster= */ true));
     waitUntilHealthy();
     return this;
   }
 
-  SimulatedCopy getCopy(int index) {
-    return copies.get(index);
+  SimulatedReplica getReplica(int index) {
+    return replicas.get(index);
   }
 
-  List<SimulatedCopy> getCopies(int... indexes) {
-    return IntStream.of(indexes).mapToObj(copies::get).toList();
+  List<SimulatedReplica> getReplicas(int... indexes) {
+    return IntStream.of(indexes).mapToObj(replicas::get).toList();
   }
 
-  /** Returns the index of the copy that serves the highest term, or -1. */
+  /** Returns the index of the replica that serves the highest term, or -1. */
   int getPrimaryIndex() {
-    return IntStream.range(0, copies.size())
-        .filter(index -> getCopy(index).isAlive() && getCopy(index).stateMachine.isServing())
+    return IntStream.range(0, replicas.size())
+        .filter(index -> getReplica(index).isAlive() && getReplica(index).stateMachine.isServing())
         .boxed()
-        .max(Comparator.comparingLong(index -> getCopy(index).log.getTerm()))
+        .max(Comparator.comparingLong(index -> getReplica(index).log.getTerm()))
         .orElse(-1);
   }
 
-  /** Appends a random payload on {@code copy}, which is primary. */
-  EntryId write(SimulatedCopy copy, int payloadBytes) {
+  /** Appends a random payload on {@code replica}, which is primary. */
+  EntryId write(SimulatedReplica replica, int payloadBytes) {
     byte[] payload = new byte[payloadBytes];
     random.nextBytes(payload);
-    writes.add(copy.log.append(payload).getId());
+    writes.add(replica.log.append(payload).getId());
     return writes.getLast();
   }
 
-  /** Starts appending about every 10 ms on each running copy that considers itself primary. */
+  /** Starts appending about every 10 ms on each running replica that considers itself primary. */
   void startWrites() {
     writing = true;
     scheduleWrite();
@@ -114,18 +114,18 @@ final class SimulatedShard {
         random.nextLong(MILLISECONDS.toNanos(20)),
         () -> {
           if (writing) {
-            forEachRunningPrimary(copy -> write(copy, random.nextInt(1, 200)));
+            forEachRunningPrimary(replica -> write(replica, random.nextInt(1, 200)));
             scheduleWrite();
           }
         });
   }
 
-  void forEachRunningPrimary(Consumer<SimulatedCopy> action) {
-    for (SimulatedCopy copy : copies) {
-      if (copy.isAlive()
-          && copy.machine.getProcess().isRunning()
-          && copy.stateMachine.isPrimary()) {
-        action.accept(copy);
+  void forEachRunningPrimary(Consumer<SimulatedReplica> action) {
+    for (SimulatedReplica replica : replicas) {
+      if (replica.isAlive()
+          && replica.machine.getProcess().isRunning()
+          && replica.stateMachine.isPrimary()) {
+        action.accept(replica);
       }
     }
   }
@@ -134,9 +134,9 @@ final class SimulatedShard {
     writing = false;
   }
 
-  /** Cuts the links between {@code side} and the other copies. */
-  Cancellable isolate(List<SimulatedCopy> side) {
-    List<Machine> machines = side.stream().map(copy -> copy.machine).toList();
+  /** Cuts the links between {@code side} and the other replicas. */
+  Cancellable isolate(List<SimulatedReplica> side) {
+    List<Machine> machines = side.stream().map(replica -> replica.machine).toList();
     return network.partition((from, to) -> machines.contains(from) != machines.contains(to));
   }
 
@@ -156,21 +156,24 @@ final class SimulatedShard {
     return TimeUnit.NANOSECONDS.toMillis(scheduler.getTime() - start);
   }
 
-  /** Waits until every running copy is verified and has applied an entry of a serving primary. */
+  /**
+   * Waits until every running replica is verified and has applied an entry of a serving primary.
+   */
   void waitUntilHealthy() {
     waitUntil("a primary", () -> getPrimaryIndex() >= 0);
-    long index = getCopy(getPrimaryIndex()).log.getStatus().lastIndex() + 1;
+    long index = getReplica(getPrimaryIndex()).log.getStatus().lastIndex() + 1;
     waitUntil(
-        "verified and caught-up copies",
+        "verified and caught-up replicas",
         () ->
             getPrimaryIndex() >= 0
-                && copies.stream()
-                    .filter(SimulatedCopy::isAlive)
-                    .allMatch(copy ->
-                        copy.isVerified() && copy.stateMachine.getState().last().index() >= index));
+                && replicas.stream()
+                    .filter(SimulatedReplica::isAlive)
+                    .allMatch(replica ->
+                        replica.isVerified()
+                            && replica.stateMachine.getState().last().index() >= index));
   }
 
-  /** Checks that no copy is elected or commits anything for ten seconds. */
+  /** Checks that no replica is elected or commits anything for ten seconds. */
   void assertNoProgress() {
     runFor(2000);
     List<Long> committed = getStatuses().stream().map(ReplicationStatus::committedIndex).toList();
@@ -181,9 +184,9 @@ final class SimulatedShard {
   }
 
   private List<ReplicationStatus> getStatuses() {
-    return copies.stream()
-        .filter(SimulatedCopy::isAlive)
-        .map(copy -> copy.log.getStatus())
+    return replicas.stream()
+        .filter(SimulatedReplica::isAlive)
+        .map(replica -> replica.log.getStatus())
         .toList();
   }
 }

@@ -60,7 +60,7 @@ final class CommitScenarioTest extends Scenario {
     SessionRecord write = start("c", planDirectWrite(X, Y));
     runForMillis(400);
     assertThat(write.isFinished()).isFalse();
-    assertThat(getCopy(1, 0).findStatus().inDoubt()).isEmpty();
+    assertThat(getReplica(1, 0).findStatus().inDoubt()).isEmpty();
     simulation.waitForSessions();
 
     assertThat(write.getOutcome()).isEqualTo(Outcome.COMMITTED);
@@ -73,8 +73,8 @@ final class CommitScenarioTest extends Scenario {
 
   /** CockroachDB advisory 104309. */
   @Test
-  void recordMissingOnALaggingCopyIsNotAnAbort() {
-    cluster.getCopies(1).forEach(copy -> delayApply(copy, 3));
+  void recordMissingOnALaggingReplicaIsNotAnAbort() {
+    cluster.getReplicas(1).forEach(replica -> delayApply(replica, 3));
     runForMillis(100);
     injectFaultAt(CommitStep.PREPARE, 2, SimulatedProcess::kill);
     start("a", planWrite(X, Y));
@@ -88,7 +88,7 @@ final class CommitScenarioTest extends Scenario {
   /** CockroachDB advisory 131639. */
   @Test
   void outcomeOutlivesItsRetentionWhileAParticipantCannotResolve() {
-    injectFaultAt(CommitStep.RESOLVE, 1, _ -> cluster.getCopies(1).forEach(Member::losePower));
+    injectFaultAt(CommitStep.RESOLVE, 1, _ -> cluster.getReplicas(1).forEach(Member::losePower));
     assertThat(run("a", planWrite(X, Y)).getOutcome()).isEqualTo(Outcome.COMMITTED);
     for (int second = 0; second < 30; second++) {
       run("a", planWrite(new Row(0, 2)));
@@ -138,7 +138,7 @@ final class CommitScenarioTest extends Scenario {
   }
 
   @Test
-  void routerThatWakesAfterTheHorizonDoesNotReportARollback() {
+  void routerThatWakesAfterTheWatermarkDoesNotReportARollback() {
     injectFaultAt(CommitStep.PREPARE, 2, router -> router.stall(SECONDS.toNanos(25)));
     SessionRecord write = start("a", planWrite(X, Y));
     runForMillis(26_000);
@@ -172,7 +172,7 @@ final class CommitScenarioTest extends Scenario {
   @Test
   void inDoubtTransactionBlocksOnlyItsOwnRows() {
     Row otherRow = new Row(0, 2);
-    injectFaultAt(CommitStep.PREPARE, 2, _ -> cluster.getCopies(1).forEach(Member::losePower));
+    injectFaultAt(CommitStep.PREPARE, 2, _ -> cluster.getReplicas(1).forEach(Member::losePower));
     start("a", planWrite(X, Y));
     runForMillis(6000);
     long token = run("b", planWrite(otherRow)).getPosition();
@@ -204,7 +204,7 @@ final class CommitScenarioTest extends Scenario {
     while (!write.isFinished()) {
       runForMillis(1);
     }
-    getCopy(0, 0).execute(node -> node.transferPrimary(1));
+    getReplica(0, 0).execute(node -> node.transferPrimary(1));
     runForMillis(450);
 
     assertThat(cluster.getCounters().getValues().get("node_recovered_transactions_total"))
@@ -221,9 +221,12 @@ final class CommitScenarioTest extends Scenario {
     runForMillis(5500);
 
     // The first page ends before the row, and no later page is checked for freshness.
-    Request.Pin pin =
-        new Request.Pin(write.getPosition() - 1, Cluster.MAX_STALENESS_NANOS, SECONDS.toNanos(3));
-    assertThat(callDirectly(getCopy(0, 2), new Request.Read(pin, ListProgram.createFullScan(0, 1))))
+    Request.ReadOptions options =
+        new Request.ReadOptions(
+            write.getPosition() - 1, Cluster.MAX_STALENESS_NANOS, SECONDS.toNanos(3));
+    assertThat(
+            callDirectly(
+                getReplica(0, 2), new Request.Read(options, ListProgram.createFullScan(0, 1))))
         .isInstanceOf(Reply.TooOld.class);
   }
 
@@ -253,7 +256,7 @@ final class CommitScenarioTest extends Scenario {
     while (!write.isFinished()) {
       runForMillis(1);
     }
-    cluster.getCopies(1).forEach(Member::losePower);
+    cluster.getReplicas(1).forEach(Member::losePower);
     assertThat(write.getError()).isNull();
     return write;
   }
@@ -295,7 +298,7 @@ final class CommitScenarioTest extends Scenario {
                 Statement.create(firstOperation, X),
                 Statement.create(Kind.LOCK, Y).withDelay(SECONDS.toNanos(4))));
     runForMillis(500);
-    getCopy(0, 0).losePower();
+    getReplica(0, 0).losePower();
     runUntilSuccessful("c", planWrite(X, Y));
     runForMillis(5000);
 

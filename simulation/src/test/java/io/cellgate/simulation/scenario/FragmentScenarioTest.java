@@ -21,7 +21,7 @@ class FragmentScenarioTest extends Scenario {
   @ParameterizedTest
   @MethodSource("listMessageCounts")
   void writeAfterAFailoverIsNotJoinedToAnIncompleteCommand(int messageCount) {
-    Machine primary = getCopy(0, 0).getMachine();
+    Machine primary = getReplica(0, 0).getMachine();
     AtomicInteger remainingCount = new AtomicInteger(messageCount);
     addFault(
         cluster
@@ -33,7 +33,7 @@ class FragmentScenarioTest extends Scenario {
             }));
     run("a", planWrite(X));
     runForMillis(3000);
-    assertThat(getCopy(0, 0).findStatus()).isNull();
+    assertThat(getReplica(0, 0).findStatus()).isNull();
 
     Row row = new Row(0, 1);
     assertThat(run("b", planWrite(row)).getError()).isNull();

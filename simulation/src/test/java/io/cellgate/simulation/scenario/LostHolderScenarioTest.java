@@ -21,18 +21,18 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LostHolderScenarioTest extends Scenario {
   private final SimulatedExport export =
       new SimulatedExport(cluster, scheduler, new SplittableRandom(1), 0);
-  private final SimulatedNode primary = getCopy(0, 0);
-  private final SimulatedNode firstInB = getCopy(0, 1);
-  private final SimulatedNode replicaInA = getCopy(0, 2);
-  private final SimulatedNode secondInB = getCopy(0, 3);
-  private final SimulatedNode replicaInC = getCopy(0, 4);
+  private final SimulatedNode primary = getReplica(0, 0);
+  private final SimulatedNode firstInB = getReplica(0, 1);
+  private final SimulatedNode replicaInA = getReplica(0, 2);
+  private final SimulatedNode secondInB = getReplica(0, 3);
+  private final SimulatedNode replicaInC = getReplica(0, 4);
 
   @AfterEach
   void releaseCut() {
     heal();
     simulation.waitUntilIdle();
     export.releaseCut();
-    simulation.waitUntilSolved(export::findRemainingCopy);
+    simulation.waitUntilSolved(export::findRemainingReplica);
   }
 
   @Test
@@ -40,7 +40,7 @@ class LostHolderScenarioTest extends Scenario {
     startExport(replicaInA, secondInB, replicaInC);
     for (SimulatedNode holder : List.of(replicaInA, secondInB, replicaInC)) {
       run("a", planWrite(X, Y));
-      wipeCopy(holder);
+      wipeReplica(holder);
       waitForHolders();
     }
     assertThat(countReceivedCuts()).isEqualTo(3);
@@ -55,8 +55,8 @@ class LostHolderScenarioTest extends Scenario {
 
     replicaInC.start();
     waitForHolders();
-    wipeCopy(replicaInA);
-    wipeCopy(secondInB);
+    wipeReplica(replicaInA);
+    wipeReplica(secondInB);
     waitForHolders();
     assertThat(countReceivedCuts()).isEqualTo(3);
   }
@@ -76,7 +76,7 @@ class LostHolderScenarioTest extends Scenario {
   }
 
   @Test
-  void copyWithAFullDiskLeavesTheCutToItsNeighbor() {
+  void replicaWithAFullDiskLeavesTheCutToItsNeighbor() {
     secondInB.getData().engine().setFull(true);
     addFault(() -> secondInB.getData().engine().setFull(false));
     startExport(replicaInA, replicaInC);
@@ -85,13 +85,14 @@ class LostHolderScenarioTest extends Scenario {
   }
 
   @Test
-  void damagedHolderSendsNoChunkAndReceivesTheCutAgain() {
+  void corruptedHolderSendsNoChunkAndReceivesTheCutAgain() {
     startExport(replicaInA, secondInB, replicaInC);
-    replicaInC.getData().engine().damageCheckpoints();
+    replicaInC.getData().engine().corruptCheckpoints();
     Reply reply =
         callDirectly(
-            replicaInC, new Request.ReadFrozenChunk(SimulatedExport.FROZEN_ID, false, new byte[0]));
-    assertThat(((Reply.Failed) reply).error()).hasMessageContaining("its files are damaged");
+            replicaInC,
+            new Request.ReadSnapshotChunk(SimulatedExport.SNAPSHOT_ID, false, new byte[0]));
+    assertThat(((Reply.Failed) reply).error()).hasMessageContaining("its files are corrupted");
 
     runForMillis(3000);
     waitForHolders();
@@ -100,15 +101,15 @@ class LostHolderScenarioTest extends Scenario {
 
   @ParameterizedTest
   @ValueSource(ints = {2, 3, 4})
-  void transferCompletesAfterEitherSourceOrTheReceiverLosesPower(int copyIndex) {
+  void transferCompletesAfterEitherSourceOrTheReceiverLosesPower(int replicaIndex) {
     startExport(replicaInA, secondInB);
     LongAdder receivedBytes = cluster.getCounters().getCounter("node_cut_bytes_received_total");
     simulation.waitUntilSolved(() -> receivedBytes.sum() > 0 ? null : "no chunk was received");
     assertThat(export.getHolders()).doesNotContain(replicaInC);
 
-    getCopy(0, copyIndex).losePower();
+    getReplica(0, replicaIndex).losePower();
     runForMillis(500);
-    getCopy(0, copyIndex).start();
+    getReplica(0, replicaIndex).start();
     simulation.waitUntilIdle();
     waitForHolders();
   }
@@ -134,7 +135,7 @@ class LostHolderScenarioTest extends Scenario {
     assertThat(export.getHolders()).containsExactly(replicaInC);
 
     partition.cancel();
-    simulation.waitUntilSolved(export::findRemainingCopy);
+    simulation.waitUntilSolved(export::findRemainingReplica);
     assertThat(countReceivedCuts()).isZero();
   }
 
@@ -147,9 +148,9 @@ class LostHolderScenarioTest extends Scenario {
     assertThat(export.getHolders()).contains(holders);
   }
 
-  private static void wipeCopy(SimulatedNode copy) {
-    copy.replaceData(SimulatedNode.DataDirectory.createEmpty());
-    copy.start();
+  private static void wipeReplica(SimulatedNode replica) {
+    replica.replaceData(SimulatedNode.DataDirectory.createEmpty());
+    replica.start();
   }
 
   private void waitForHolders() {

@@ -33,15 +33,16 @@ final class MemoryLimitScenarioTest extends Scenario {
 
   @Test
   void largeRequestsThatWaitAreLimitedAndReleaseTheirMemory() {
-    SimulatedNode copy = getCopy(0, 2);
-    long futurePosition = copy.findStatus().closedPosition() + SECONDS.toNanos(100);
+    SimulatedNode replica = getReplica(0, 2);
+    long futurePosition = replica.findStatus().closedPosition() + SECONDS.toNanos(100);
     Request read =
         new Request.Read(
-            new Request.Pin(futurePosition, Request.Pin.UNCHECKED, SECONDS.toNanos(1)),
+            new Request.ReadOptions(
+                futurePosition, Request.ReadOptions.UNCHECKED, SECONDS.toNanos(1)),
             ListProgram.createFullScan(0, 1).withContinuation(new byte[10 << 10]));
     for (int round = 0; round < 2; round++) {
       List<Reply> replies = new ArrayList<>();
-      getRouter("a").call(copy, Collections.nCopies(10, read), replies::add);
+      getRouter("a").call(replica, Collections.nCopies(10, read), replies::add);
       runForMillis(2000);
       assertThat(replies)
           .hasSize(10)
@@ -51,13 +52,13 @@ final class MemoryLimitScenarioTest extends Scenario {
   }
 
   @Test
-  void copiesKeepUpWithTheLogWhileTheirHistoryIsOverItsLimit() {
+  void replicasKeepUpWithTheLogWhileTheirHistoryIsOverItsLimit() {
     for (int round = 0; round < 600; round++) {
       start("a", planWrite(new Row(0, round % 16)));
       runForMillis(25);
     }
-    for (SimulatedNode copy : cluster.getCopies(0)) {
-      NodeStatus status = copy.findStatus();
+    for (SimulatedNode replica : cluster.getReplicas(0)) {
+      NodeStatus status = replica.findStatus();
       assertThat(status.lagNanos()).isLessThan(MILLISECONDS.toNanos(100));
       assertThat(status.historyBytes()).isGreaterThan(LIMITS.historyBytes());
     }

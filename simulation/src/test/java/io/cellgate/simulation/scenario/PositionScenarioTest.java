@@ -26,7 +26,7 @@ final class PositionScenarioTest extends Scenario {
   /** cockroachdb/cockroach#66512. */
   @Test
   void primaryAfterSiteLossWritesAboveEveryCutServed() {
-    getCopy(0, 0).advanceClock(SECONDS.toNanos(60));
+    getReplica(0, 0).advanceClock(SECONDS.toNanos(60));
     SessionRecord read =
         run("a", planRead(Mode.CUT, X).withToken(run("a", planWrite(X)).getPosition()));
     cluster.getMembers("a").forEach(Member::losePower);
@@ -64,8 +64,10 @@ final class PositionScenarioTest extends Scenario {
             .delay((_, receiver) -> routers.contains(receiver), MILLISECONDS.toNanos(300)));
     addFault(simulation.startWorkload(100)::stop);
     for (int round = 1; round <= 20; round++) {
-      int copyIndex = round % SimulatedCluster.COPY_COUNT;
-      cluster.getNodes().forEach(copy -> copy.execute(node -> node.transferPrimary(copyIndex)));
+      int replicaIndex = round % SimulatedCluster.REPLICA_COUNT;
+      cluster
+          .getNodes()
+          .forEach(replica -> replica.execute(node -> node.transferPrimary(replicaIndex)));
       runForMillis(700);
     }
     assertThat(cluster.getCounters().getValues().get("replication_primary_transfers_total"))
@@ -126,20 +128,21 @@ final class PositionScenarioTest extends Scenario {
 
   /** pingcap/tidb#56809. */
   @Test
-  void copyValidatesEveryCutThatItIsAskedFor() {
+  void replicaValidatesEveryCutThatItIsAskedFor() {
     long oldPosition = run("a", planWrite(X)).getPosition();
     long newPosition = run("a", planWrite(X)).getPosition();
     runForMillis(5500);
-    SimulatedNode replica = getCopy(0, 1);
+    SimulatedNode replica = getReplica(0, 1);
 
     assertThat(readDirectly(replica, newPosition, Cluster.MAX_STALENESS_NANOS))
         .isInstanceOf(Reply.Rows.class);
     assertThat(readDirectly(replica, oldPosition, Cluster.MAX_STALENESS_NANOS))
         .isInstanceOf(Reply.TooOld.class);
     runForMillis(5000);
-    assertThat(readDirectly(replica, oldPosition, Request.Pin.UNCHECKED))
+    assertThat(readDirectly(replica, oldPosition, Request.ReadOptions.UNCHECKED))
         .isNotInstanceOf(Reply.Rows.class);
-    assertThat(readDirectly(replica, newPosition + SECONDS.toNanos(60), Request.Pin.UNCHECKED))
+    assertThat(
+            readDirectly(replica, newPosition + SECONDS.toNanos(60), Request.ReadOptions.UNCHECKED))
         .isNotInstanceOf(Reply.Rows.class);
   }
 }

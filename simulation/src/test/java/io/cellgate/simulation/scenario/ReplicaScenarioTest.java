@@ -29,12 +29,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Ways in which other databases answered from, or waited for, a copy that was not fit for it. */
+/**
+ * Ways in which other databases answered from, or waited for, a replica that was not fit for it.
+ */
 final class ReplicaScenarioTest extends Scenario {
   @Test
-  void copyDefersReadsWhileItsConnectionToTheRouterIsFull() {
+  void replicaDefersReadsWhileItsConnectionToTheRouterIsFull() {
     int readCount = 60_000;
-    SimulatedNode copy = getCopy(0, 2);
+    SimulatedNode replica = getReplica(0, 2);
     long position = run("a", planWrite(X)).getPosition();
     runForMillis(200);
     addFault(
@@ -42,14 +44,15 @@ final class ReplicaScenarioTest extends Scenario {
             .getNetwork()
             .delay(
                 (sender, receiver) ->
-                    sender.equals(copy.getMachine())
+                    sender.equals(replica.getMachine())
                         && receiver.equals(getRouter("a").getMachine()),
                 MILLISECONDS.toNanos(500)));
     Request read =
         new Request.Read(
-            new Request.Pin(position, Request.Pin.UNCHECKED, 0), ListProgram.createFullScan(0, 10));
+            new Request.ReadOptions(position, Request.ReadOptions.UNCHECKED, 0),
+            ListProgram.createFullScan(0, 10));
     List<Reply> replies = new ArrayList<>();
-    getRouter("a").call(copy, Collections.nCopies(readCount, read), replies::add);
+    getRouter("a").call(replica, Collections.nCopies(readCount, read), replies::add);
     runForMillis(400);
     assertThat(cluster.getCounters().getValues().get("node_reads_served_total"))
         .isBetween(1000L, readCount * 3L / 4);
@@ -60,11 +63,11 @@ final class ReplicaScenarioTest extends Scenario {
 
   /** CockroachDB advisory 64325. */
   @Test
-  void copyWhoseStateWasReplacedDoesNotAnswerAnOlderCut() {
-    SimulatedNode replica = getCopy(0, 4);
+  void replicaWhoseStateWasReplacedDoesNotAnswerAnOlderCut() {
+    SimulatedNode replica = getReplica(0, 4);
     long position = run("a", planWrite(X)).getPosition();
     runForMillis(500);
-    assertThat(readDirectly(replica, position, Request.Pin.UNCHECKED))
+    assertThat(readDirectly(replica, position, Request.ReadOptions.UNCHECKED))
         .isInstanceOf(Reply.Rows.class);
     isolateFromPeers(replica);
     run("a", planWrite(X));
@@ -74,14 +77,14 @@ final class ReplicaScenarioTest extends Scenario {
 
     assertThat(cluster.getCounters().getValues().get("replication_snapshot_sent_bytes_total"))
         .isPositive();
-    assertThat(readDirectly(replica, position, Request.Pin.UNCHECKED))
+    assertThat(readDirectly(replica, position, Request.ReadOptions.UNCHECKED))
         .isNotInstanceOf(Reply.Rows.class);
   }
 
   /** yugabyte/yugabyte-db#456. */
   @Test
-  void restartedCopyAnswersNothingFromItsFlushedFilesAlone() {
-    SimulatedNode replica = getCopy(0, 4);
+  void restartedReplicaAnswersNothingFromItsFlushedFilesAlone() {
+    SimulatedNode replica = getReplica(0, 4);
     runForMillis(10_000);
     long position = run("a", planWrite(X)).getPosition();
     runForMillis(500);
@@ -100,8 +103,8 @@ final class ReplicaScenarioTest extends Scenario {
 
   /** yugabyte/yugabyte-db#4868. */
   @Test
-  void copyThatHearsItsPrimaryButAppliesLateIsNotFresh() {
-    SimulatedNode replica = getCopy(0, 4);
+  void replicaThatHearsItsPrimaryButAppliesLateIsNotFresh() {
+    SimulatedNode replica = getReplica(0, 4);
     delayApply(replica, 20);
     run("a", planWrite(X));
     runForMillis(6000);
@@ -126,17 +129,17 @@ final class ReplicaScenarioTest extends Scenario {
   /** vitessio/vitess#18685. */
   @Test
   void primaryStepsDownWithoutAnyReplica() {
-    cluster.getCopies(0).subList(1, SimulatedCluster.COPY_COUNT).forEach(Member::losePower);
+    cluster.getReplicas(0).subList(1, SimulatedCluster.REPLICA_COUNT).forEach(Member::losePower);
     start("a", planWrite(X));
     runForMillis(2000);
 
-    assertThat(getCopy(0, 0).findStatus().role()).isEqualTo(NodeStatus.Role.REPLICA);
+    assertThat(getReplica(0, 0).findStatus().role()).isEqualTo(NodeStatus.Role.REPLICA);
   }
 
   /** tikv/tikv#15999. */
   @Test
-  void slowOnlyCopyOfASiteStallsNoRead() {
-    delayApply(getCopy(0, 4), 20);
+  void slowOnlyReplicaOfASiteStallsNoRead() {
+    delayApply(getReplica(0, 4), 20);
     for (int round = 0; round < 20; round++) {
       run("a", planWrite(X, Y));
       SessionRecord read = run("c", planRead(Mode.CUT, X, Y));
@@ -162,8 +165,8 @@ final class ReplicaScenarioTest extends Scenario {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
-  void frozenCutIsReleasedOnTheCopyThatLostAHedge(int slowCopyIndex) {
-    Cancellable pause = getCopy(0, slowCopyIndex).pause();
+  void retainedSnapshotIsReleasedOnTheReplicaThatLostAHedge(int slowReplicaIndex) {
+    Cancellable pause = getReplica(0, slowReplicaIndex).pause();
     for (int count = 0; count < 8; count++) {
       start("b", planRead(Mode.LONG_SNAPSHOT, X));
     }
@@ -172,27 +175,29 @@ final class ReplicaScenarioTest extends Scenario {
     simulation.waitForSessions();
     runForMillis(1000);
 
-    assertThat(cluster.getNodes()).allMatch(copy -> copy.findStatus().frozenCuts().isEmpty());
+    assertThat(cluster.getNodes())
+        .allMatch(replica -> replica.findStatus().retainedSnapshots().isEmpty());
   }
 
   @Test
-  void frozenCutOfADeadRouterExpires() {
+  void retainedSnapshotOfADeadRouterExpires() {
     start(
         "c",
         SessionPlan.create(
             Mode.LONG_SNAPSHOT, Statement.create(Kind.GET, X).withDelay(SECONDS.toNanos(5))));
     runForMillis(1000);
-    assertThat(cluster.getNodes()).anyMatch(copy -> !copy.findStatus().frozenCuts().isEmpty());
+    assertThat(cluster.getNodes())
+        .anyMatch(replica -> !replica.findStatus().retainedSnapshots().isEmpty());
     getRouter("c").losePower();
     runForMillis(31_000);
 
     assertThat(cluster.getNodes())
-        .allMatch(copy -> copy.getData().engine().getOpenReaderCount() == 0);
+        .allMatch(replica -> replica.getData().engine().getOpenReaderCount() == 0);
   }
 
   @Test
-  void copyCatchesUpBySnapshotOnceItsDiskHasSpace() {
-    SimulatedNode replica = getCopy(0, 4);
+  void replicaCatchesUpBySnapshotOnceItsDiskHasSpace() {
+    SimulatedNode replica = getReplica(0, 4);
     truncateLog();
     replica.replaceData(DataDirectory.createEmpty());
     replica.getData().engine().setFull(true);
@@ -222,15 +227,15 @@ final class ReplicaScenarioTest extends Scenario {
 
   /** camunda/camunda#30290. */
   @Test
-  void emptyDiskGivesCopiesThatMissedAWriteNoQuorum() {
-    List<SimulatedNode> copies = cluster.getCopies(0);
-    addFault(cluster.isolate(copies.subList(3, 5)));
+  void emptyDiskGivesReplicasThatMissedAWriteNoQuorum() {
+    List<SimulatedNode> replicas = cluster.getReplicas(0);
+    addFault(cluster.isolate(replicas.subList(3, 5)));
     runForMillis(3000);
     assertThat(run("a", planWrite(X)).getError()).isNull();
     heal();
-    addFault(cluster.isolate(copies.subList(0, 2)));
-    copies.get(2).replaceData(DataDirectory.createEmpty());
-    copies.get(2).start();
+    addFault(cluster.isolate(replicas.subList(0, 2)));
+    replicas.get(2).replaceData(DataDirectory.createEmpty());
+    replicas.get(2).start();
     runForMillis(10_000);
 
     assertThat(cluster.findPrimary(0)).isNull();
@@ -240,7 +245,7 @@ final class ReplicaScenarioTest extends Scenario {
 
   @Test
   void deposedPrimaryAnswersNoPrimaryRead() {
-    SimulatedNode oldPrimary = getCopy(0, 0);
+    SimulatedNode oldPrimary = getReplica(0, 0);
     long snapshot = oldPrimary.findStatus().closedPosition();
     isolateFromPeers(oldPrimary);
     Cancellable pause = oldPrimary.pause();

@@ -36,15 +36,15 @@ class ResilienceScenarioTest extends Scenario {
 
   @Test
   void drainingASiteRollsBackNoTransaction() {
-    SimulatedNode firstPrimary = getCopy(0, 0);
-    SimulatedNode secondPrimary = getCopy(1, 0);
+    SimulatedNode firstPrimary = getReplica(0, 0);
+    SimulatedNode secondPrimary = getReplica(1, 0);
     List<SessionRecord> transactions =
         runRounds(
             60,
             round -> {
               if (round == 20) {
-                drainCopy(firstPrimary);
-                drainCopy(secondPrimary);
+                drainReplica(firstPrimary);
+                drainReplica(secondPrimary);
               }
               // Both orders, so that each primary has transactions that still need the other one.
               Row first = new Row(round % 2, round % 18);
@@ -61,12 +61,12 @@ class ResilienceScenarioTest extends Scenario {
   void idleTransactionDelaysATransferForALimitedTime() {
     SessionRecord idle = start("c", planTwoWrites(X, new Row(0, 1), SECONDS.toNanos(10)));
     runForMillis(500);
-    drainCopy(getCopy(0, 0));
+    drainReplica(getReplica(0, 0));
     runForMillis(500);
 
     assertThat(getDurationMillis(run("c", planWrite(new Row(0, 2))))).isLessThan(200);
     runForMillis(2500);
-    assertThat(getCopy(0, 0).findStatus().role()).isEqualTo(NodeStatus.Role.REPLICA);
+    assertThat(getReplica(0, 0).findStatus().role()).isEqualTo(NodeStatus.Role.REPLICA);
     simulation.waitForSessions();
     assertFailedWith(idle, ClusterError.CONFLICT);
   }
@@ -93,12 +93,12 @@ class ResilienceScenarioTest extends Scenario {
 
   @Test
   void writeThatWaitedForALockSurvivesASecondFailover() {
-    getCopy(0, 0).crash();
+    getReplica(0, 0).crash();
     runForMillis(200);
     start("b", planTwoWrites(X, new Row(0, 1), SECONDS.toNanos(10)));
     SessionRecord waiter = start("a", planWrite(X));
     runForMillis(5500);
-    getCopy(0, 1).crash();
+    getReplica(0, 1).crash();
     simulation.waitForSessions();
 
     assertThat(waiter.getError()).isNull();
@@ -107,8 +107,8 @@ class ResilienceScenarioTest extends Scenario {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
-  void readsAvoidAPausedReplicaWithinASecond(int copyIndex) {
-    addFault(getCopy(0, copyIndex).pause());
+  void readsAvoidAPausedReplicaWithinASecond(int replicaIndex) {
+    addFault(getReplica(0, replicaIndex).pause());
     List<SessionRecord> reads = runRounds(120, _ -> start("b", planRead(Mode.CUT, X)));
 
     assertThat(reads).allMatch(read -> read.isSuccessful() && getDurationMillis(read) <= 20);
@@ -117,8 +117,8 @@ class ResilienceScenarioTest extends Scenario {
   }
 
   @Test
-  void laggingOnlyCopyOfASiteHoldsNoReadBack() {
-    delayApply(getCopy(0, 4), 20);
+  void laggingOnlyReplicaOfASiteHoldsNoReadBack() {
+    delayApply(getReplica(0, 4), 20);
     runForMillis(1000);
     run("c", planWrite(Y));
     runForMillis(500);
@@ -131,7 +131,7 @@ class ResilienceScenarioTest extends Scenario {
 
   @Test
   void shardWithoutAQuorumStopsHoldingTheSiteCutBack() {
-    cluster.getCopies(0).subList(0, 3).forEach(Member::crash);
+    cluster.getReplicas(0).subList(0, 3).forEach(Member::crash);
     runForMillis(4000);
     run("c", planWrite(Y));
     runForMillis(500);
@@ -141,15 +141,15 @@ class ResilienceScenarioTest extends Scenario {
 
   @Test
   void shardWithoutAQuorumDelaysNoReadOfAnotherShard() {
-    cluster.getCopies(0).subList(0, 3).forEach(Member::crash);
+    cluster.getReplicas(0).subList(0, 3).forEach(Member::crash);
     List<SessionRecord> reads = runRounds(400, _ -> start("c", planRead(Mode.CUT, Y)));
 
     assertThat(reads).allMatch(read -> read.isSuccessful() && getDurationMillis(read) <= 10);
   }
 
   @Test
-  void onlyCopyOfASiteKeepsItsReadsAndHandsOnThePrimaryRole() {
-    // The copies of site b miss the last entries, so the copy of site c wins the election.
+  void onlyReplicaOfASiteKeepsItsReadsAndHandsOnThePrimaryRole() {
+    // The replicas of site b miss the last entries, so the replica of site c wins the election.
     Set<Machine> senders = SimulatedCluster.getMachines(cluster.getMembers("a"));
     Set<Machine> receivers = SimulatedCluster.getMachines(cluster.getMembers("b"));
     addFault(
@@ -166,31 +166,31 @@ class ResilienceScenarioTest extends Scenario {
             5,
             _ -> {
               wasPrimary.compareAndSet(
-                  false, getCopy(0, 4).findStatus().role() == NodeStatus.Role.PRIMARY);
+                  false, getReplica(0, 4).findStatus().role() == NodeStatus.Role.PRIMARY);
               return start("c", SessionPlan.create(Mode.CUT, Statement.create(Kind.SCAN, X)));
             });
 
     assertThat(wasPrimary).isTrue();
-    assertThat(getCopy(0, 4).findStatus().role()).isEqualTo(NodeStatus.Role.REPLICA);
+    assertThat(getReplica(0, 4).findStatus().role()).isEqualTo(NodeStatus.Role.REPLICA);
     assertThat(reads).allMatch(read -> read.isSuccessful() && getDurationMillis(read) <= 10);
   }
 
   @Test
-  void stallOfEveryCopyCausesNoElection() {
-    long term = getCopy(0, 0).findStatus().replication().term();
-    List<Cancellable> pauses = cluster.getCopies(0).stream().map(Member::pause).toList();
+  void stallOfEveryReplicaCausesNoElection() {
+    long term = getReplica(0, 0).findStatus().replication().term();
+    List<Cancellable> pauses = cluster.getReplicas(0).stream().map(Member::pause).toList();
     runForMillis(1500);
     pauses.forEach(Cancellable::cancel);
     runForMillis(3000);
 
-    assertThat(getCopy(0, 0).findStatus().role()).isEqualTo(NodeStatus.Role.PRIMARY);
-    assertThat(getCopy(0, 0).findStatus().replication().term()).isEqualTo(term);
+    assertThat(getReplica(0, 0).findStatus().role()).isEqualTo(NodeStatus.Role.PRIMARY);
+    assertThat(getReplica(0, 0).findStatus().replication().term()).isEqualTo(term);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
-  void transactionIsNotRefusedByAReplicaThatHasJustCaughtUp(int copyIndex) {
-    Cancellable pause = getCopy(0, copyIndex).pause();
+  void transactionIsNotRefusedByAReplicaThatHasJustCaughtUp(int replicaIndex) {
+    Cancellable pause = getReplica(0, replicaIndex).pause();
     runForMillis(8000);
     Statement scan = Statement.create(Kind.SCAN, X);
     List<SessionRecord> reads =
@@ -223,9 +223,9 @@ class ResilienceScenarioTest extends Scenario {
     return sessions;
   }
 
-  private void drainCopy(SimulatedNode copy) {
-    copy.execute(node -> node.setDraining(true));
-    addFault(() -> copy.execute(node -> node.setDraining(false)));
+  private void drainReplica(SimulatedNode replica) {
+    replica.execute(node -> node.setDraining(true));
+    addFault(() -> replica.execute(node -> node.setDraining(false)));
   }
 
   private static SessionPlan planTwoWrites(Row first, Row second, long delayNanos) {

@@ -38,9 +38,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 
 /**
- * A cluster of two shards for one scripted fault. Shard 0 has copies in the sites a, b, a, b, c and
- * shard 1 in b, c, b, c, a; the first of each is its primary. After each test the faults end and
- * all invariants are checked.
+ * A cluster of two shards for one scripted fault. Shard 0 has replicas in the sites a, b, a, b, c
+ * and shard 1 in b, c, b, c, a; the first of each is its primary. After each test the faults end
+ * and all invariants are checked.
  */
 abstract class Scenario {
   static final Row X = new Row(0, 0);
@@ -66,7 +66,7 @@ abstract class Scenario {
 
   /**
    * Keeps no old log and forgets outcomes early, so that seconds of outage cross both limits. A
-   * frozen cut is copied one key at a time.
+   * retained snapshot is copied one key at a time.
    */
   static ClusterConfig createConfig(int maxEntryBytes, int messageBytes) {
     ReplicationOptions log = DEFAULT_CONFIG.replication();
@@ -87,7 +87,7 @@ abstract class Scenario {
             limits.maxTransactionBytes(),
             maxEntryBytes,
             limits.maxWaitingReads(),
-            limits.maxFrozenCuts(),
+            limits.maxRetainedSnapshots(),
             SECONDS.toNanos(2),
             limits.inDoubtTimeoutNanos(),
             SECONDS.toNanos(1),
@@ -133,25 +133,26 @@ abstract class Scenario {
     return cluster.getRouters().get(SimulatedCluster.SITES.indexOf(site));
   }
 
-  SimulatedNode getCopy(int shard, int copyIndex) {
-    return cluster.getCopies(shard).get(copyIndex);
+  SimulatedNode getReplica(int shard, int replicaIndex) {
+    return cluster.getReplicas(shard).get(replicaIndex);
   }
 
-  void delayApply(SimulatedNode copy, long seconds) {
-    copy.execute(node -> node.setApplyDelay(SECONDS.toNanos(seconds)));
-    addFault(() -> copy.execute(node -> node.setApplyDelay(0)));
+  void delayApply(SimulatedNode replica, long seconds) {
+    replica.execute(node -> node.setApplyDelay(SECONDS.toNanos(seconds)));
+    addFault(() -> replica.execute(node -> node.setApplyDelay(0)));
   }
 
-  /** Cuts {@code copy} off from the other copies of its shard, but not from routers. */
-  void isolateFromPeers(SimulatedNode copy) {
-    Set<Machine> copies = SimulatedCluster.getMachines(cluster.getCopies(copy.getShard()));
+  /** Cuts {@code replica} off from the other replicas of its shard, but not from routers. */
+  void isolateFromPeers(SimulatedNode replica) {
+    Set<Machine> replicas = SimulatedCluster.getMachines(cluster.getReplicas(replica.getShard()));
     addFault(
         cluster
             .getNetwork()
             .partition((sender, receiver) ->
-                copies.contains(sender)
-                    && copies.contains(receiver)
-                    && (sender.equals(copy.getMachine()) || receiver.equals(copy.getMachine()))));
+                replicas.contains(sender)
+                    && replicas.contains(receiver)
+                    && (sender.equals(replica.getMachine())
+                        || receiver.equals(replica.getMachine()))));
   }
 
   void injectFaultAt(CommitStep step, int count, Consumer<SimulatedProcess> action) {
@@ -190,18 +191,20 @@ abstract class Scenario {
     return session.getObservations().stream().map(read -> read.writeIds().length).toList();
   }
 
-  /** Asks {@code copy} for all its rows at {@code position}, as a confused router could. */
-  Reply readDirectly(SimulatedNode copy, long position, long maxStalenessNanos) {
-    Request.Pin pin = new Request.Pin(position, maxStalenessNanos, SECONDS.toNanos(1));
+  /** Asks {@code replica} for all its rows at {@code position}, as a confused router could. */
+  Reply readDirectly(SimulatedNode replica, long position, long maxStalenessNanos) {
+    Request.ReadOptions options =
+        new Request.ReadOptions(position, maxStalenessNanos, SECONDS.toNanos(1));
     return callDirectly(
-        copy,
-        new Request.Read(pin, ListProgram.createFullScan(copy.getShard(), Integer.MAX_VALUE)));
+        replica,
+        new Request.Read(
+            options, ListProgram.createFullScan(replica.getShard(), Integer.MAX_VALUE)));
   }
 
-  Reply callDirectly(SimulatedNode copy, Request request) {
+  Reply callDirectly(SimulatedNode replica, Request request) {
     List<Reply> replies = new ArrayList<>();
-    getRouter(copy.getMachine().getSite()).call(copy, List.of(request), replies::add);
-    simulation.waitUntilSolved(() -> replies.isEmpty() ? copy + " does not answer" : null);
+    getRouter(replica.getMachine().getSite()).call(replica, List.of(request), replies::add);
+    simulation.waitUntilSolved(() -> replies.isEmpty() ? replica + " does not answer" : null);
     return replies.getFirst();
   }
 

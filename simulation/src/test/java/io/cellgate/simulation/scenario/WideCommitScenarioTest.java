@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A transaction over many shards whose router dies. */
 final class WideCommitScenarioTest extends Scenario {
   private static final int SHARD_COUNT = 48;
-  private static final int COPY_COUNT = 5;
+  private static final int REPLICA_COUNT = 5;
 
   WideCommitScenarioTest() {
     super(ClusterConfig.createDefault(SHARD_COUNT));
@@ -33,37 +33,38 @@ final class WideCommitScenarioTest extends Scenario {
   void recoveryCostIsLinearInTheParticipantCount(
       CommitStep step, int count, int expectedWriteCount) {
     Row[] rows = createRows(0);
-    AtomicInteger inquiryCount = new AtomicInteger();
+    AtomicInteger statusQueryCount = new AtomicInteger();
     addFault(
         cluster
             .getNetwork()
             .addSendListener((_, _, message) -> {
               if (message instanceof NodeLink.Frame frame
-                  && frame.body() instanceof Request.Inquire) {
-                inquiryCount.incrementAndGet();
+                  && frame.body() instanceof Request.GetTransactionStatus) {
+                statusQueryCount.incrementAndGet();
               }
             }));
     injectFaultAt(step, count, SimulatedProcess::kill);
     start("a", planWrite(rows));
     runForMillis(3000);
     assertThat(getRouter("a").findGateway()).isNull();
-    // If every participant asked every other, one round would be 48 * 47 * 5 inquiries.
-    assertThat(inquiryCount.get()).isBetween(1, 12 * SHARD_COUNT * COPY_COUNT);
+    // If every participant asked every other, one round would be 48 * 47 * 5 status queries.
+    assertThat(statusQueryCount.get()).isBetween(1, 12 * SHARD_COUNT * REPLICA_COUNT);
     assertThat(countCommittedWrites(rows)).containsOnly(expectedWriteCount);
   }
 
-  /** One burst of all inquiries would stall a real decider until it is deposed. */
+  /** One burst of all status queries would stall a real decider until it is deposed. */
   @Test
   void backlogIsRecoveredInBoundedBursts() {
     int transactionCount = 16;
-    Map<List<Object>, Integer> inquiryCountsByBurst = new HashMap<>();
+    Map<List<Object>, Integer> statusQueryCountsByBurst = new HashMap<>();
     addFault(
         cluster
             .getNetwork()
             .addSendListener((sender, _, message) -> {
               if (message instanceof NodeLink.Frame frame
-                  && frame.body() instanceof Request.Inquire) {
-                inquiryCountsByBurst.merge(List.of(sender, scheduler.getTime()), 1, Integer::sum);
+                  && frame.body() instanceof Request.GetTransactionStatus) {
+                statusQueryCountsByBurst.merge(
+                    List.of(sender, scheduler.getTime()), 1, Integer::sum);
               }
             }));
     getRouter("a").setResolveDelay(SECONDS.toNanos(60));
@@ -72,7 +73,7 @@ final class WideCommitScenarioTest extends Scenario {
     }
     runForMillis(8000);
 
-    assertThat(Collections.max(inquiryCountsByBurst.values())).isLessThanOrEqualTo(1000);
+    assertThat(Collections.max(statusQueryCountsByBurst.values())).isLessThanOrEqualTo(1000);
     assertThat(cluster.getCounters().getValues().get("node_recovered_transactions_total"))
         .isEqualTo(transactionCount * SHARD_COUNT);
     assertThat(countCommittedWrites(createRows(transactionCount - 1))).containsOnly(1);

@@ -161,7 +161,7 @@ public final class CatalogCache {
     int first = loop.getRandom().nextInt(shardCount);
     return IntStream.range(first, first + shardCount)
         .mapToObj(shard -> shard % shardCount)
-        .filter(shard -> cluster.findCopyId(shard, primary) != null)
+        .filter(shard -> cluster.findReplicaId(shard, primary) != null)
         .limit(limit)
         .toList();
   }

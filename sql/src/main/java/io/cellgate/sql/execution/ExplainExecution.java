@@ -27,7 +27,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Describes a plan, one row for each table, with the shards and copies that it would use now. */
+/** Describes a plan, one row for each table, with the shards and replicas that it would use now. */
 final class ExplainExecution extends StepwiseExecution {
   private final Plan plan;
   private final RowSink sink;
@@ -146,17 +146,17 @@ final class ExplainExecution extends StepwiseExecution {
       TableDefinition table, @Nullable AccessPath path, Set<Integer> shards, List<String> details) {
     StatementEnvironment environment = context.environment();
     boolean usesPrimaries = plan.access() != Plan.Access.READ || environment.isReadingPrimaries();
-    Stream<String> copies =
+    Stream<String> replicas =
         shards.stream()
-            .map(shard -> environment.getCluster().findCopyId(shard, usesPrimaries))
-            .map(copyId -> Objects.requireNonNullElse(copyId, "unavailable"));
+            .map(shard -> environment.getCluster().findReplicaId(shard, usesPrimaries))
+            .map(replicaId -> Objects.requireNonNullElse(replicaId, "unavailable"));
     boolean isStored = path != null && plan.access() != Plan.Access.ROUTER;
     ByteWriter row = new ByteWriter();
     writeText(row, table.name());
     writeText(row, isStored ? requireNonNull(path).index().name() : "");
     writeText(row, isStored ? describeAccess(requireNonNull(path)) : "");
     writeText(row, shards.stream().map(String::valueOf).collect(Collectors.joining(",")));
-    writeText(row, copies.collect(Collectors.joining(",")));
+    writeText(row, replicas.collect(Collectors.joining(",")));
     writeText(row, String.join("; ", details));
     sink.writeRow(row.getBuffer(), 0, row.getSize());
     rowCount++;

@@ -19,8 +19,8 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Scans a table of a frozen cut in primary key order. Its pages are too large for an event loop.
- * The arguments are the page size, the continuation is the next key, and the output is {@link
+ * Scans a table of a retained snapshot in primary key order. Its pages are too large for an event
+ * loop. The arguments are the page size, the continuation is the next key, and the output is {@link
  * TextRows} rows followed by the number of stored bytes that the page covered.
  *
  * @param columns the indexes of the columns to output

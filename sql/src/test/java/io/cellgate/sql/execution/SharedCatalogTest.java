@@ -93,7 +93,7 @@ class SharedCatalogTest {
     long primaryNanoTime = database.loop.nanoTime() + delayNanos;
     Cluster cluster =
         createCluster((_, method, arguments) -> {
-          if (method.getName().equals("findCopyId")
+          if (method.getName().equals("findReplicaId")
               && (boolean) arguments[1]
               && database.loop.nanoTime() < primaryNanoTime) {
             return null;

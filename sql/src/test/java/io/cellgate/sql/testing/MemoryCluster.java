@@ -106,7 +106,7 @@ public final class MemoryCluster implements Cluster {
   }
 
   @Override
-  public String findCopyId(int shard, boolean primary) {
+  public String findReplicaId(int shard, boolean primary) {
     return "shard-" + shard + (primary ? "-primary" : "-replica");
   }
 

@@ -29,7 +29,7 @@ final class ClientConnection extends NettyConnection {
   }
 
   void start() {
-    Peer peer = network.getMembership().findPeer(peerId);
+    Peer peer = network.getCredentials().findPeer(peerId);
     if (peer == null) {
       abort("the topology has no such process");
       return;
@@ -77,7 +77,7 @@ final class ClientConnection extends NettyConnection {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    PeerTls tls = network.getMembership().tls();
+                    PeerTls tls = network.getCredentials().tls();
                     if (tls != null) {
                       channel.pipeline().addLast(tls.createClientHandler(channel.alloc(), peer));
                     }

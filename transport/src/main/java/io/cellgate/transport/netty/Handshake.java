@@ -42,21 +42,21 @@ final class Handshake {
   /** The client's claims, which are unproven until {@link #verifyProof} returns. */
   record Hello(String clientId, Service service) {}
 
-  private final Membership membership;
+  private final Credentials credentials;
   private final ByteWriter transcript = new ByteWriter();
   private @Nullable String peerId;
   private String generations = "";
 
-  Handshake(Membership membership) {
-    this.membership = membership;
+  Handshake(Credentials credentials) {
+    this.credentials = credentials;
   }
 
   Message createHello(String serverId, Service service) {
     byte[] hello =
         transcript
             .writeInt(PROTOCOL_VERSION)
-            .writeLong(membership.clusterId())
-            .writeString(membership.localId())
+            .writeLong(credentials.clusterId())
+            .writeString(credentials.localId())
             .writeString(serverId)
             .writeString(recordGenerations(serverId))
             .writeEnum(service)
@@ -72,11 +72,11 @@ final class Handshake {
       throw new RefusedException(
           "protocol version is " + version + ", expected " + PROTOCOL_VERSION);
     }
-    if (hello.readLong() != membership.clusterId()) {
+    if (hello.readLong() != credentials.clusterId()) {
       throw new RefusedException("the two ends have different cluster ids or shard placements");
     }
     String clientId = hello.readString();
-    if (!hello.readString().equals(membership.localId())) {
+    if (!hello.readString().equals(credentials.localId())) {
       throw new RefusedException("the address belongs to another process of this cluster");
     }
     if (!hello.readString().equals(recordGenerations(clientId))) {
@@ -113,12 +113,12 @@ final class Handshake {
 
   /** Returns whether a node has been replaced since the hello in a way that concerns the peer. */
   boolean isOutdated() {
-    return peerId != null && !generations.equals(membership.describeGenerations(peerId));
+    return peerId != null && !generations.equals(credentials.describeGenerations(peerId));
   }
 
   private String recordGenerations(String newPeerId) {
     peerId = newPeerId;
-    generations = membership.describeGenerations(newPeerId);
+    generations = credentials.describeGenerations(newPeerId);
     return generations;
   }
 
@@ -131,7 +131,7 @@ final class Handshake {
   private byte[] computeMac(String role) {
     try {
       Mac mac = Mac.getInstance(MAC_ALGORITHM);
-      mac.init(new SecretKeySpec(membership.secret(), MAC_ALGORITHM));
+      mac.init(new SecretKeySpec(credentials.secret(), MAC_ALGORITHM));
       mac.update(role.getBytes(UTF_8));
       return mac.doFinal(transcript.toByteArray());
     } catch (GeneralSecurityException e) {

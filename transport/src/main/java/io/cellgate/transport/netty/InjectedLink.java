@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 
 /**
  * Delays what arrives from another site, and holds it during a partition. The end of the stream is
- * held too, so that a partitioned peer is only silent, as on a real network. It works at the
+ * held too, so that a partitioned peer is only unresponsive, as on a real network. It works at the
  * receiver so that bytes in flight outlive a killed sender.
  */
 final class InjectedLink {

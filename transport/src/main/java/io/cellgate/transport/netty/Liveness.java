@@ -6,14 +6,14 @@ import io.cellgate.transport.Connection;
 import java.util.function.BooleanSupplier;
 
 /**
- * Decides when one end of a connection owes a keepalive, and when its peer has been silent for too
- * long. An end whose last frame was an idle keepalive needs few keepalives in return; any other
- * frame withdraws that declaration. Time advances only through {@link #addElapsed}.
+ * Decides when one end of a connection owes a keepalive, and when its peer has been unresponsive
+ * for too long. An end whose last frame was an idle keepalive needs few keepalives in return; any
+ * other frame withdraws that declaration. Time advances only through {@link #addElapsed}.
  */
 final class Liveness {
   private static final long KEEPALIVE_INTERVAL_NANOS = MILLISECONDS.toNanos(700);
   private static final long IDLE_KEEPALIVE_INTERVAL_NANOS =
-      Connection.IDLE_SILENCE_TIMEOUT_NANOS - Connection.SILENCE_TIMEOUT_NANOS;
+      Connection.IDLE_LIVENESS_TIMEOUT_NANOS - Connection.LIVENESS_TIMEOUT_NANOS;
 
   private long nanosSinceReceive;
   private long nanosSinceSend;
@@ -41,10 +41,12 @@ final class Liveness {
   }
 
   long getTimeoutNanos() {
-    return declaredIdle ? Connection.IDLE_SILENCE_TIMEOUT_NANOS : Connection.SILENCE_TIMEOUT_NANOS;
+    return declaredIdle
+        ? Connection.IDLE_LIVENESS_TIMEOUT_NANOS
+        : Connection.LIVENESS_TIMEOUT_NANOS;
   }
 
-  boolean isPeerSilent() {
+  boolean isPeerUnresponsive() {
     return nanosSinceReceive > getTimeoutNanos();
   }
 

@@ -20,7 +20,7 @@ abstract sealed class NettyConnection extends ChannelInboundHandlerAdapter
     implements Connection, FrameDecoder.Receiver permits ClientConnection, ServerConnection {
   static final int WRITABLE_LIMIT_BYTES = 1 << 20;
 
-  private static final long HANDSHAKE_TIMEOUT_NANOS = 4 * SILENCE_TIMEOUT_NANOS;
+  private static final long HANDSHAKE_TIMEOUT_NANOS = 4 * LIVENESS_TIMEOUT_NANOS;
   private static final int MAX_QUEUED_BYTES = MAX_MESSAGE_BYTES + (32 << 20);
   private static final int RETAINED_BUFFER_BYTES = 8 << 10;
 
@@ -40,7 +40,7 @@ abstract sealed class NettyConnection extends ChannelInboundHandlerAdapter
 
   NettyConnection(NettyNetwork network, @Nullable Handler handler) {
     this.network = network;
-    this.handshake = new Handshake(network.getMembership());
+    this.handshake = new Handshake(network.getCredentials());
     this.handler = handler;
   }
 
@@ -125,9 +125,9 @@ abstract sealed class NettyConnection extends ChannelInboundHandlerAdapter
 
   /** Applies the injected link to all that arrives from now on, if {@code peer} is remote. */
   final void injectLink(Peer peer) {
-    Membership membership = network.getMembership();
-    InjectedLinks links = membership.links();
-    Peer local = membership.findPeer(membership.localId());
+    Credentials credentials = network.getCredentials();
+    InjectedLinks links = credentials.links();
+    Peer local = credentials.findPeer(credentials.localId());
     if (links.isEnabled() && local != null && !local.site().equals(peer.site())) {
       link =
           new InjectedLink(
@@ -173,10 +173,10 @@ abstract sealed class NettyConnection extends ChannelInboundHandlerAdapter
         !authenticated
             && channel != null
             && channel.isActive()
-            && network.getMembership().tls() != null;
+            && network.getCredentials().tls() != null;
     liveness.addElapsed(isInTlsHandshake ? 0 : elapsedNanos);
-    if (liveness.isPeerSilent()) {
-      abort("the peer was silent for " + liveness.getTimeoutNanos() / 1_000_000 + " ms");
+    if (liveness.isPeerUnresponsive()) {
+      abort("the peer was unresponsive for " + liveness.getTimeoutNanos() / 1_000_000 + " ms");
     } else if (!authenticated) {
       handshakeNanos += elapsedNanos;
       if (handshakeNanos > HANDSHAKE_TIMEOUT_NANOS) {

@@ -45,7 +45,7 @@ public final class NettyNetwork implements Network {
 
   private final NettyEventLoop loop;
   private final CoalescedTimer tickTimer;
-  private final Membership membership;
+  private final Credentials credentials;
   private final Map<Service, Function<Connection, Connection.Handler>> acceptors =
       new EnumMap<>(Service.class);
   private final Set<NettyConnection> connections = new LinkedHashSet<>();
@@ -56,9 +56,9 @@ public final class NettyNetwork implements Network {
   private long nextFailureLogNanoTime;
   private long lastTickNanoTime;
 
-  public NettyNetwork(NettyEventLoop loop, Membership membership) {
+  public NettyNetwork(NettyEventLoop loop, Credentials credentials) {
     this.loop = loop;
-    this.membership = membership;
+    this.credentials = credentials;
     this.nextFailureLogNanoTime = loop.nanoTime();
     this.lastTickNanoTime = loop.nanoTime();
     this.tickTimer = new CoalescedTimer(loop, MIN_TICK_NANOS, MAX_TICK_NANOS, this::runTick);
@@ -74,7 +74,7 @@ public final class NettyNetwork implements Network {
     failureListener = listener;
   }
 
-  /** Closes the connections that {@link Membership#describeGenerations} no longer permits. */
+  /** Closes the connections that {@link Credentials#describeGenerations} no longer permits. */
   public void closeOutdatedConnections() {
     connections.stream()
         .filter(connection -> connection.handshake.isOutdated())
@@ -99,8 +99,8 @@ public final class NettyNetwork implements Network {
     return loop;
   }
 
-  Membership getMembership() {
-    return membership;
+  Credentials getCredentials() {
+    return credentials;
   }
 
   /** Returns the buffer that all of this loop's connections decode from, one at a time. */
@@ -143,7 +143,7 @@ public final class NettyNetwork implements Network {
       return;
     }
     channel.config().setWriteBufferWaterMark(WATER_MARK);
-    PeerTls tls = membership.tls();
+    PeerTls tls = credentials.tls();
     if (tls != null) {
       channel.pipeline().addLast(tls.createServerHandler(channel.alloc()));
     }

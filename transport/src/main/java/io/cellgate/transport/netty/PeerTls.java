@@ -15,7 +15,7 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 
 /**
  * Mutual TLS between cluster processes. A certificate's common name is the host whose processes may
- * use it, or {@link Membership#OPERATOR_ID}.
+ * use it, or {@link Credentials#OPERATOR_ID}.
  */
 public record PeerTls(SslContext clientContext, SslContext serverContext) {
   private static final String PROTOCOL = "TLSv1.3";

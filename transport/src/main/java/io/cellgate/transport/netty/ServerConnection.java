@@ -41,12 +41,12 @@ final class ServerConnection extends NettyConnection {
   }
 
   private void acceptHello(Handshake.Hello claims) throws Handshake.RefusedException {
-    Peer peer = network.getMembership().findPeer(claims.clientId());
-    if (peer == null && !claims.clientId().equals(Membership.OPERATOR_ID)) {
+    Peer peer = network.getCredentials().findPeer(claims.clientId());
+    if (peer == null && !claims.clientId().equals(Credentials.OPERATOR_ID)) {
       throw new Handshake.RefusedException("the client's id is not in the server's topology");
     }
     SslHandler tls = getChannel().pipeline().get(SslHandler.class);
-    String expectedName = peer == null ? Membership.OPERATOR_ID : peer.host();
+    String expectedName = peer == null ? Credentials.OPERATOR_ID : peer.host();
     if (tls != null && !PeerTls.hasCommonName(tls, expectedName)) {
       throw new Handshake.RefusedException(
           "the client's certificate is not for '" + expectedName + "'");

@@ -36,11 +36,11 @@ public sealed interface Reply extends Message {
       case Unavailable.TAG -> new Unavailable(reader.readBoolean());
       case Size.TAG -> new Size(reader.readVarLong());
       case Chunk.TAG -> new Chunk(reader.readBytes(), reader.readInt());
-      case FrozenList.TAG ->
-          new FrozenList(
+      case SnapshotList.TAG ->
+          new SnapshotList(
               reader.readBoolean(),
               reader.readBoolean(),
-              reader.readList(FrozenCutStatus::readFrom));
+              reader.readList(RetainedSnapshotStatus::readFrom));
       default -> throw new IllegalArgumentException("unknown reply tag " + tag);
     };
   }
@@ -77,7 +77,8 @@ public sealed interface Reply extends Message {
    * All writes committed above {@code start} and at or below {@code end}, where nothing is in
    * doubt.
    *
-   * @param start the requested position, or {@code end} if the copy cannot list that many changes
+   * @param start the requested position, or {@code end} if the replica cannot list that many
+   *     changes
    * @param freshnessFloor the lowest cut that meets the request's staleness bound
    */
   record Changes(long start, long end, long freshnessFloor, List<KeyChange> changes)
@@ -95,7 +96,7 @@ public sealed interface Reply extends Message {
     }
   }
 
-  /** The copy has reached the pinned cut, whose last entry is {@code logIndex}. */
+  /** The replica has reached the pinned cut, whose last entry is {@code logIndex}. */
   record Reached(long logIndex) implements Reply {
     static final int TAG = 2;
 
@@ -115,7 +116,7 @@ public sealed interface Reply extends Message {
     }
   }
 
-  /** Encoded keys and values of a frozen cut, or no bytes after its last key. */
+  /** Encoded keys and values of a retained snapshot, or no bytes after its last key. */
   record Chunk(byte[] bytes, int checksum) implements Reply {
     static final int TAG = 22;
 
@@ -134,18 +135,18 @@ public sealed interface Reply extends Message {
   }
 
   /**
-   * The cuts that a copy holds or is receiving.
+   * The cuts that a replica holds or is receiving.
    *
-   * @param readable whether it is fresh enough to freeze another
+   * @param readable whether it is fresh enough to retain another
    */
-  record FrozenList(boolean primary, boolean readable, List<FrozenCutStatus> cuts)
+  record SnapshotList(boolean primary, boolean readable, List<RetainedSnapshotStatus> cuts)
       implements Reply {
     static final int TAG = 21;
 
     @Override
     public void writeTo(ByteWriter writer) {
       writer.writeByte(TAG).writeBoolean(primary).writeBoolean(readable);
-      writer.writeList(cuts, FrozenCutStatus::writeTo);
+      writer.writeList(cuts, RetainedSnapshotStatus::writeTo);
     }
   }
 
@@ -203,7 +204,7 @@ public sealed interface Reply extends Message {
    */
   record Outcome(State state, long position, byte[] output) implements Reply {
     public static final Outcome ABORTED = new Outcome(State.ABORTED, 0);
-    public static final Outcome FORGOTTEN = new Outcome(State.FORGOTTEN, 0);
+    public static final Outcome EXPIRED = new Outcome(State.EXPIRED, 0);
     static final int TAG = 6;
 
     /** What the shard knows. */
@@ -211,8 +212,8 @@ public sealed interface Reply extends Message {
       PREPARED,
       COMMITTED,
       ABORTED,
-      /** The id is below the shard's horizon, and has no record there. */
-      FORGOTTEN
+      /** The id is below the shard's watermark, and has no record there. */
+      EXPIRED
     }
 
     public Outcome(State state, long position) {
@@ -230,7 +231,7 @@ public sealed interface Reply extends Message {
   }
 
   /**
-   * The copy is unreachable, or it is not the primary that the request needs.
+   * The replica is unreachable, or it is not the primary that the request needs.
    *
    * @param mayHaveEffect whether the request may still commit
    */

@@ -16,22 +16,26 @@ public sealed interface Request extends Message {
   static Request readFrom(ByteReader reader) {
     int tag = reader.readByte();
     return switch (tag) {
-      case Read.TAG -> new Read(Pin.readFrom(reader), ShardRequest.readFrom(reader));
-      case ReadFrozen.TAG -> new ReadFrozen(reader.readLong(), ShardRequest.readFrom(reader));
-      case Freeze.TAG ->
-          new Freeze(Pin.readFrom(reader), FreezeTerms.readFrom(reader), reader.readBoolean());
-      case ScanFrozen.TAG ->
-          new ScanFrozen(reader.readLong(), reader.readBoolean(), ShardRequest.readFrom(reader));
-      case MeasureFrozen.TAG -> new MeasureFrozen(reader.readLong(), KeyRange.readFrom(reader));
-      case ListFrozen.TAG -> new ListFrozen();
-      case RenewFrozen.TAG ->
-          new RenewFrozen(reader.readLong(), reader.readVarLong(), reader.readBoolean());
-      case OfferFrozen.TAG -> OfferFrozen.readFields(reader);
-      case ReadFrozenChunk.TAG ->
-          new ReadFrozenChunk(reader.readLong(), reader.readBoolean(), reader.readBytes());
-      case GetLogIndex.TAG -> new GetLogIndex(Pin.readFrom(reader));
-      case GetChanges.TAG -> new GetChanges(Pin.readFrom(reader), reader.readLong());
-      case GetOutcome.TAG -> new GetOutcome(Pin.readFrom(reader), TransactionId.readFrom(reader));
+      case Read.TAG -> new Read(ReadOptions.readFrom(reader), ShardRequest.readFrom(reader));
+      case ReadSnapshot.TAG -> new ReadSnapshot(reader.readLong(), ShardRequest.readFrom(reader));
+      case RetainSnapshot.TAG ->
+          new RetainSnapshot(
+              ReadOptions.readFrom(reader),
+              RetentionOptions.readFrom(reader),
+              reader.readBoolean());
+      case ScanSnapshot.TAG ->
+          new ScanSnapshot(reader.readLong(), reader.readBoolean(), ShardRequest.readFrom(reader));
+      case MeasureSnapshot.TAG -> new MeasureSnapshot(reader.readLong(), KeyRange.readFrom(reader));
+      case ListSnapshots.TAG -> new ListSnapshots();
+      case RenewSnapshot.TAG ->
+          new RenewSnapshot(reader.readLong(), reader.readVarLong(), reader.readBoolean());
+      case OfferSnapshot.TAG -> OfferSnapshot.readFields(reader);
+      case ReadSnapshotChunk.TAG ->
+          new ReadSnapshotChunk(reader.readLong(), reader.readBoolean(), reader.readBytes());
+      case GetLogIndex.TAG -> new GetLogIndex(ReadOptions.readFrom(reader));
+      case GetChanges.TAG -> new GetChanges(ReadOptions.readFrom(reader), reader.readLong());
+      case GetOutcome.TAG ->
+          new GetOutcome(ReadOptions.readFrom(reader), TransactionId.readFrom(reader));
       case InDoubt.TAG -> InDoubt.readFields(reader);
       case Committed.TAG -> new Committed(TransactionId.readFrom(reader), reader.readLong());
       case Execute.TAG -> Execute.readFields(reader);
@@ -49,7 +53,8 @@ public sealed interface Request extends Message {
               reader.readList(ShardRequest::readFrom));
       case Rollback.TAG -> new Rollback(TransactionId.readFrom(reader));
       case Resolve.TAG -> new Resolve(TransactionId.readFrom(reader), reader.readLong());
-      case Inquire.TAG -> new Inquire(TransactionId.readFrom(reader), reader.readBoolean());
+      case GetTransactionStatus.TAG ->
+          new GetTransactionStatus(TransactionId.readFrom(reader), reader.readBoolean());
       case DeadlockProbe.TAG -> DeadlockProbe.readFields(reader);
       default -> throw new IllegalArgumentException("unknown request tag " + tag);
     };
@@ -59,32 +64,32 @@ public sealed interface Request extends Message {
    * The cut that a request is pinned to.
    *
    * @param maxStalenessNanos measured from arrival, or {@link #UNCHECKED} for a later page
-   * @param waitNanos how long the copy may wait to reach {@code position}
+   * @param waitNanos how long the replica may wait to reach {@code position}
    */
-  record Pin(long position, long maxStalenessNanos, long waitNanos) {
+  record ReadOptions(long position, long maxStalenessNanos, long waitNanos) {
     public static final long UNCHECKED = -1;
 
     void writeTo(ByteWriter writer) {
       writer.writeLong(position).writeLong(maxStalenessNanos).writeVarLong(waitNanos);
     }
 
-    static Pin readFrom(ByteReader reader) {
-      return new Pin(reader.readLong(), reader.readLong(), reader.readVarLong());
+    static ReadOptions readFrom(ByteReader reader) {
+      return new ReadOptions(reader.readLong(), reader.readLong(), reader.readVarLong());
     }
   }
 
-  /** A request that any copy can serve once it has reached the cut. */
-  sealed interface Pinned extends Request {
-    Pin pin();
+  /** A request that any replica can serve once it has reached the cut. */
+  sealed interface AtCut extends Request {
+    ReadOptions options();
   }
 
   /** Runs a program at a cut. Answered by {@link Reply.Rows}. */
-  record Read(Pin pin, ShardRequest work) implements Pinned {
+  record Read(ReadOptions options, ShardRequest work) implements AtCut {
     static final int TAG = 1;
 
     @Override
     public void writeTo(ByteWriter writer) {
-      pin.writeTo(writer.writeByte(TAG));
+      options.writeTo(writer.writeByte(TAG));
       work.writeTo(writer);
     }
   }
@@ -94,76 +99,84 @@ public sealed interface Request extends Message {
    *
    * @param durable whether the answer waits until the cut would survive a restart
    */
-  record Freeze(Pin pin, FreezeTerms terms, boolean durable) implements Pinned {
+  record RetainSnapshot(ReadOptions options, RetentionOptions terms, boolean durable)
+      implements AtCut {
     static final int TAG = 3;
 
     @Override
     public void writeTo(ByteWriter writer) {
-      pin.writeTo(writer.writeByte(TAG));
+      options.writeTo(writer.writeByte(TAG));
       terms.writeTo(writer);
       writer.writeBoolean(durable);
     }
   }
 
-  /** A request about the cuts that a copy has frozen. It needs no freshness proof. */
-  sealed interface ForFrozenCut extends Request {}
+  /** A request about the cuts that a replica has retained. It needs no freshness proof. */
+  sealed interface ForRetainedSnapshot extends Request {}
 
-  /** Runs a program on a cut that this copy froze. Answered by {@link Reply.Rows}. */
-  record ReadFrozen(long frozenId, ShardRequest work) implements ForFrozenCut {
+  /** Runs a program on a cut that this replica retained. Answered by {@link Reply.Rows}. */
+  record ReadSnapshot(long snapshotId, ShardRequest work) implements ForRetainedSnapshot {
     static final int TAG = 2;
 
     @Override
     public void writeTo(ByteWriter writer) {
-      work.writeTo(writer.writeByte(TAG).writeLong(frozenId));
+      work.writeTo(writer.writeByte(TAG).writeLong(snapshotId));
     }
   }
 
   /**
-   * Like {@link ReadFrozen}, but off the event loop, on a durable cut, and never on a primary.
+   * Like {@link ReadSnapshot}, but off the event loop, on a durable cut, and never on a primary.
    *
-   * @param yields whether a copy that is busy with other work refuses it
+   * @param lowPriority whether a replica that is busy with other work refuses it
    */
-  record ScanFrozen(long frozenId, boolean yields, ShardRequest work) implements ForFrozenCut {
+  record ScanSnapshot(long snapshotId, boolean lowPriority, ShardRequest work)
+      implements ForRetainedSnapshot {
     static final int TAG = 20;
 
     @Override
     public void writeTo(ByteWriter writer) {
-      work.writeTo(writer.writeByte(TAG).writeLong(frozenId).writeBoolean(yields));
+      work.writeTo(writer.writeByte(TAG).writeLong(snapshotId).writeBoolean(lowPriority));
     }
   }
 
   /** Estimates the disk size of a range of a durable cut. Answered by {@link Reply.Size}. */
-  record MeasureFrozen(long frozenId, KeyRange range) implements ForFrozenCut {
+  record MeasureSnapshot(long snapshotId, KeyRange range) implements ForRetainedSnapshot {
     static final int TAG = 21;
 
     @Override
     public void writeTo(ByteWriter writer) {
-      range.writeTo(writer.writeByte(TAG).writeLong(frozenId));
+      range.writeTo(writer.writeByte(TAG).writeLong(snapshotId));
     }
   }
 
   /**
-   * Restarts a frozen cut's lease; a lease of 0 releases it. Answered by {@link Reply.FrozenList}.
+   * Restarts a retained snapshot's lease; a lease of 0 releases it. Answered by {@link
+   * Reply.SnapshotList}.
    *
    * @param replicated whether its holders copy it to each site that has none. The owner of such a
-   *     cut sends this request to all copies
+   *     cut sends this request to all replicas
    */
-  record RenewFrozen(long frozenId, long leaseNanos, boolean replicated) implements ForFrozenCut {
+  record RenewSnapshot(long snapshotId, long leaseNanos, boolean replicated)
+      implements ForRetainedSnapshot {
     static final int TAG = 4;
 
     @Override
     public void writeTo(ByteWriter writer) {
-      writer.writeByte(TAG).writeLong(frozenId).writeVarLong(leaseNanos).writeBoolean(replicated);
+      writer.writeByte(TAG).writeLong(snapshotId).writeVarLong(leaseNanos).writeBoolean(replicated);
     }
   }
 
   /**
-   * Asks a copy to start or continue copying a durable cut from {@code sourceId}. Answered at once
-   * by {@link Reply.Reached}, or by a refusal.
+   * Asks a replica to start or continue copying a durable cut from {@code sourceId}. Answered at
+   * once by {@link Reply.Reached}, or by a refusal.
    */
-  record OfferFrozen(
-      FreezeTerms terms, long position, long logIndex, long remainingLeaseNanos, String sourceId)
-      implements ForFrozenCut {
+  record OfferSnapshot(
+      RetentionOptions terms,
+      long position,
+      long logIndex,
+      long remainingLeaseNanos,
+      String sourceId)
+      implements ForRetainedSnapshot {
     static final int TAG = 23;
 
     @Override
@@ -173,9 +186,9 @@ public sealed interface Request extends Message {
       writer.writeString(sourceId);
     }
 
-    private static OfferFrozen readFields(ByteReader reader) {
-      return new OfferFrozen(
-          FreezeTerms.readFrom(reader),
+    private static OfferSnapshot readFields(ByteReader reader) {
+      return new OfferSnapshot(
+          RetentionOptions.readFrom(reader),
           reader.readLong(),
           reader.readVarLong(),
           reader.readVarLong(),
@@ -186,19 +199,20 @@ public sealed interface Request extends Message {
   /**
    * Reads the keys of a durable cut from {@code startKey} on. Answered by {@link Reply.Chunk}.
    *
-   * @param yields as in {@link ScanFrozen}
+   * @param lowPriority as in {@link ScanSnapshot}
    */
-  record ReadFrozenChunk(long frozenId, boolean yields, byte[] startKey) implements ForFrozenCut {
+  record ReadSnapshotChunk(long snapshotId, boolean lowPriority, byte[] startKey)
+      implements ForRetainedSnapshot {
     static final int TAG = 24;
 
     @Override
     public void writeTo(ByteWriter writer) {
-      writer.writeByte(TAG).writeLong(frozenId).writeBoolean(yields).writeBytes(startKey);
+      writer.writeByte(TAG).writeLong(snapshotId).writeBoolean(lowPriority).writeBytes(startKey);
     }
   }
 
-  /** Answered by {@link Reply.FrozenList}. */
-  record ListFrozen() implements ForFrozenCut {
+  /** Answered by {@link Reply.SnapshotList}. */
+  record ListSnapshots() implements ForRetainedSnapshot {
     static final int TAG = 22;
 
     @Override
@@ -208,36 +222,36 @@ public sealed interface Request extends Message {
   }
 
   /** Answered by {@link Reply.Reached}. */
-  record GetLogIndex(Pin pin) implements Pinned {
+  record GetLogIndex(ReadOptions options) implements AtCut {
     static final int TAG = 5;
 
     @Override
     public void writeTo(ByteWriter writer) {
-      pin.writeTo(writer.writeByte(TAG));
+      options.writeTo(writer.writeByte(TAG));
     }
   }
 
   /** Asks what changed above {@code knownPosition}. Answered by {@link Reply.Changes}. */
-  record GetChanges(Pin pin, long knownPosition) implements Pinned {
+  record GetChanges(ReadOptions options, long knownPosition) implements AtCut {
     static final int TAG = 32;
 
     @Override
     public void writeTo(ByteWriter writer) {
-      pin.writeTo(writer.writeByte(TAG));
+      options.writeTo(writer.writeByte(TAG));
       writer.writeLong(knownPosition);
     }
   }
 
   /**
-   * Asks any copy for its applied record of a commit, and logs nothing. Answered by {@link
-   * Reply.Outcome}, which is FORGOTTEN if the copy has no record at the pinned cut.
+   * Asks any replica for its applied record of a commit, and logs nothing. Answered by {@link
+   * Reply.Outcome}, which is EXPIRED if the replica has no record at the pinned cut.
    */
-  record GetOutcome(Pin pin, TransactionId commitId) implements Pinned {
+  record GetOutcome(ReadOptions options, TransactionId commitId) implements AtCut {
     static final int TAG = 40;
 
     @Override
     public void writeTo(ByteWriter writer) {
-      pin.writeTo(writer.writeByte(TAG));
+      options.writeTo(writer.writeByte(TAG));
       commitId.writeTo(writer);
     }
   }
@@ -274,7 +288,7 @@ public sealed interface Request extends Message {
     }
   }
 
-  /** Tells any copy that every PREPARE of {@code commitId} is committed. Not answered. */
+  /** Tells any replica that every PREPARE of {@code commitId} is committed. Not answered. */
   record Committed(TransactionId commitId, long commitPosition) implements Request {
     static final int TAG = 42;
 
@@ -286,7 +300,7 @@ public sealed interface Request extends Message {
   }
 
   /**
-   * A request that only a serving primary handles. Other copies answer {@link Reply.Unavailable}.
+   * A request that only a serving primary handles. Other replicas answer {@link Reply.Unavailable}.
    */
   sealed interface ForPrimary extends Request {}
 
@@ -347,7 +361,7 @@ public sealed interface Request extends Message {
 
   /**
    * Logs a commit if {@code participants} is one shard, else a PREPARE. Idempotent. Any answer but
-   * {@link Reply.Outcome} leaves the outcome open until an {@link Inquire}.
+   * {@link Reply.Outcome} leaves the outcome open until an {@link GetTransactionStatus}.
    */
   record Commit(
       TransactionId owner,
@@ -412,7 +426,7 @@ public sealed interface Request extends Message {
    * Asks for this shard's record of a commit. A primary that has none first logs a fence, which
    * makes one impossible. Answered by {@link Reply.Outcome}.
    */
-  record Inquire(TransactionId commitId, boolean crossShard) implements ForPrimary {
+  record GetTransactionStatus(TransactionId commitId, boolean crossShard) implements ForPrimary {
     static final int TAG = 10;
 
     @Override

@@ -59,7 +59,7 @@ class LivenessTest {
   }
 
   @Test
-  void runningPeerIsNeverSilentWhateverTheChangesOfState() {
+  void runningPeerIsNeverUnresponsiveWhateverTheChangesOfState() {
     RandomGenerator random = new SplittableRandom(1);
     for (int step = 0; step < 10_000; step++) {
       End sender = random.nextBoolean() ? client : server;
@@ -76,13 +76,14 @@ class LivenessTest {
     for (int tick = 0; tick < tickCount; tick++) {
       client.runTick(server);
       server.runTick(client);
-      assertThat(client.liveness.isPeerSilent() || server.liveness.isPeerSilent()).isFalse();
+      assertThat(client.liveness.isPeerUnresponsive() || server.liveness.isPeerUnresponsive())
+          .isFalse();
     }
   }
 
   private static int countTicksUntilTimeout(End end) {
     int tickCount = 0;
-    for (; !end.liveness.isPeerSilent(); tickCount++) {
+    for (; !end.liveness.isPeerUnresponsive(); tickCount++) {
       end.runTick(new End());
     }
     return tickCount;

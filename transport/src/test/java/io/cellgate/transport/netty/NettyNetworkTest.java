@@ -96,7 +96,7 @@ class NettyNetworkTest {
     links.setPartitionedSites(Set.of("b"));
     sendMessage(remote, "lost");
     assertThat(clientEvents.take()).isEqualTo(CLOSED);
-    assertThat(failures.take()).contains("silent for 2000 ms");
+    assertThat(failures.take()).contains("unresponsive for 2000 ms");
     assertThat(serverEvents).doesNotContain("remote:lost");
     sendMessage(local, "open");
     assertThat(clientEvents.take()).isEqualTo("open");
@@ -116,7 +116,7 @@ class NettyNetworkTest {
     Connection connection = openConnection(createNetwork(1, "local", SECRET), "handshake");
     clientEvents.take();
     loop.callAndWait(() -> {
-      Thread.sleep(Duration.ofNanos(Connection.SILENCE_TIMEOUT_NANOS).plusMillis(500));
+      Thread.sleep(Duration.ofNanos(Connection.LIVENESS_TIMEOUT_NANOS).plusMillis(500));
       return 0;
     });
     sendMessage(connection, "open");
@@ -135,21 +135,21 @@ class NettyNetworkTest {
     Map<String, Peer> stalePeers = new HashMap<>(peers);
     stalePeers.put("local", new Peer("local", "a", "127.0.0.1", 0, -1, 0));
     assertRefused(
-        new NettyNetwork(loop, new Membership(1, "local", stalePeers, SECRET, null, links)),
+        new NettyNetwork(loop, new Credentials(1, "local", stalePeers, SECRET, null, links)),
         "disagree on a replaced node");
   }
 
   @Test
-  void refusesCopyThatMissedReplacementInItsShard() throws Exception {
+  void refusesReplicaThatMissedReplacementInItsShard() throws Exception {
     peers.put("copy", new Peer("copy", "a", "127.0.0.1", 0, 7, 0));
     peers.put("replaced", new Peer("replaced", "a", "127.0.0.1", 0, 7, 0));
     Map<String, Peer> stalePeers = Map.copyOf(peers);
     peers.put("replaced", new Peer("replaced", "a", "127.0.0.2", 0, 7, 1));
     assertRefused(
-        new NettyNetwork(loop, new Membership(1, "copy", stalePeers, SECRET, null, links)),
+        new NettyNetwork(loop, new Credentials(1, "copy", stalePeers, SECRET, null, links)),
         "disagree on a replaced node");
     openConnection(
-        new NettyNetwork(loop, new Membership(1, "local", stalePeers, SECRET, null, links)),
+        new NettyNetwork(loop, new Credentials(1, "local", stalePeers, SECRET, null, links)),
         "router");
     assertThat(clientEvents.take()).isEqualTo("router");
   }
@@ -207,7 +207,7 @@ class NettyNetworkTest {
   }
 
   private NettyNetwork createNetwork(long clusterId, String id, byte[] secret) {
-    return new NettyNetwork(loop, new Membership(clusterId, id, peers, secret, null, links));
+    return new NettyNetwork(loop, new Credentials(clusterId, id, peers, secret, null, links));
   }
 
   private Connection openConnection(NettyNetwork network, String... messages) {

@@ -43,7 +43,7 @@ final class Client implements AutoCloseable {
 
   private RequestExecutor connectToRouter(RouterAddress router) throws SQLException {
     if (executor != null && !executor.getRouter().equals(router)) {
-      // Closing a TLS connection to a silent router blocks until the socket's timeout.
+      // Closing a TLS connection to an unresponsive router blocks until the socket's timeout.
       Thread.startVirtualThread(executor.getSession()::close);
       executor = null;
     }

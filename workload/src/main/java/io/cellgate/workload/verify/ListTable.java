@@ -12,7 +12,7 @@ import java.util.stream.Collectors;
 
 /**
  * The SQL for the table of lists. Every append also moves an entry of the secondary index, and
- * rewrites padding, so that logs are truncated and copies need snapshots within one run.
+ * rewrites padding, so that logs are truncated and replicas need snapshots within one run.
  */
 public record ListTable(String database, int slotCount) {
   private static final int PADDING_BYTES = 4500;

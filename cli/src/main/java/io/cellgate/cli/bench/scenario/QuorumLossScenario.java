@@ -25,8 +25,9 @@ record QuorumLossScenario(ScenarioContext context) implements FaultScenario {
 
   @Override
   public void injectFault(RunControl control) throws InterruptedException {
-    List<String> ids = context.config().getCopyIds(FAULTED_SHARD).subList(0, Placement.QUORUM_SIZE);
-    context.health().setFaultedIds(context.config().getCopyIds(FAULTED_SHARD));
+    List<String> ids =
+        context.config().getReplicaIds(FAULTED_SHARD).subList(0, Placement.QUORUM_SIZE);
+    context.health().setFaultedIds(context.config().getReplicaIds(FAULTED_SHARD));
     // A RESOLVE that arrived during the outage would end the doubt without the lost shard.
     Duration resolveDelay =
         Duration.ofSeconds(context.options().faultEndSecond() - FAULT_START_SECOND);

@@ -75,7 +75,7 @@ final class SiteLossScenario implements FaultScenario {
       for (String id : ids) {
         DataDirectory directory = new DataDirectory(context.config(), id);
         DurableFiles.deleteTree(directory.getPath());
-        directory.deleteMirror();
+        directory.deleteRollbackRecord();
       }
     }
   }

@@ -50,9 +50,9 @@ final class SlowReplicaScenario implements FaultScenario {
   @Override
   public void injectFault(RunControl control) throws InterruptedException {
     List<ClusterStatus.Node> replicas =
-        context.admin().getStatus().getCopies(FAULTED_SHARD).stream()
-            .filter(copy -> copy.site().equals(context.options().site()))
-            .filter(copy -> copy.role() == ClusterStatus.Role.REPLICA)
+        context.admin().getStatus().getReplicas(FAULTED_SHARD).stream()
+            .filter(replica -> replica.site().equals(context.options().site()))
+            .filter(replica -> replica.role() == ClusterStatus.Role.REPLICA)
             .toList();
     if (replicas.isEmpty()) {
       throw new CommandException(
@@ -60,11 +60,11 @@ final class SlowReplicaScenario implements FaultScenario {
     }
     isOnlyLocalReplica = replicas.size() == 1;
     // The one that routers prefer for reads.
-    List<String> copyIds = context.config().getCopyIds(FAULTED_SHARD);
+    List<String> replicaIds = context.config().getReplicaIds(FAULTED_SHARD);
     String id =
         replicas.stream()
             .map(ClusterStatus.Node::id)
-            .max(Comparator.comparingInt(copyIds::indexOf))
+            .max(Comparator.comparingInt(replicaIds::indexOf))
             .orElseThrow();
     // A paused process does not answer. The others are sampled, for their waiting reads.
     context.health().setFaultedIds(fault == Fault.PAUSE ? List.of(id) : List.of());
@@ -94,7 +94,7 @@ final class SlowReplicaScenario implements FaultScenario {
             .toList();
     return context.admin().getProcessStatuses(routerIds).values().stream()
             .map(process -> requireNonNull(process.server().router()))
-            .filter(router -> router.avoidedCopyIds().contains(nodeId))
+            .filter(router -> router.avoidedReplicaIds().contains(nodeId))
             .count()
         == routerIds.size();
   }

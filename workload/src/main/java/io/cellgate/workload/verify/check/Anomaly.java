@@ -9,7 +9,7 @@ public enum Anomaly {
   NON_REPEATABLE_READ("3: a transaction sees one cut"),
   OLDER_THAN_TOKEN("3: a token never reads older data"),
   STALE_REPLICA_READ("4: a replica read is within its staleness bound"),
-  DIVERGENT_READ("5: every copy has one order of writes"),
+  DIVERGENT_READ("5: every replica has one order of writes"),
   STALE_PRIMARY_READ("a primary read sees every acknowledged write"),
   ABORTED_WRITE("a definite error or a rollback has no effect"),
   DIRTY_READ("no write is visible before its commit"),

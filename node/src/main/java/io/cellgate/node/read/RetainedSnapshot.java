@@ -6,26 +6,29 @@ import io.cellgate.core.shard.KeyRange;
 import io.cellgate.node.service.Call;
 import io.cellgate.storage.Checkpoint;
 import io.cellgate.storage.Engine;
-import io.cellgate.transport.protocol.FreezeTerms;
-import io.cellgate.transport.protocol.FrozenCutStatus;
 import io.cellgate.transport.protocol.Request;
+import io.cellgate.transport.protocol.RetainedSnapshotStatus;
+import io.cellgate.transport.protocol.RetentionOptions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
-/** One frozen cut of this copy. It starts as a {@link FrozenView} and can become a checkpoint. */
-final class HeldCut {
+/**
+ * One retained snapshot of this replica. It starts as a {@link SnapshotView} and can become a
+ * checkpoint.
+ */
+final class RetainedSnapshot {
   /** The keys that are equal on all holders. The node's own keys follow them. */
   static final KeyRange DATA_KEYS = new KeyRange(new byte[0], new byte[] {(byte) 0xFF});
 
   private static final int FORMAT_VERSION = 1;
 
-  final FreezeTerms terms;
+  final RetentionOptions terms;
   final long position;
   final long logIndex;
 
-  /** The Freeze requests that are answered once the cut is durable. */
+  /** The RetainSnapshot requests that are answered once the cut is durable. */
   final List<Call> waitingCalls = new ArrayList<>();
 
   Engine.Snapshot view;
@@ -38,15 +41,16 @@ final class HeldCut {
   long retainedBytes;
 
   /**
-   * Whether this copy offers the cut to sites that lack it. Not stored: a restart renews the lease,
-   * so an abandoned cut could otherwise keep spreading to copies where it has expired.
+   * Whether this replica offers the cut to sites that lack it. Not stored: a restart renews the
+   * lease, so an abandoned cut could otherwise keep spreading to replicas where it has expired.
    */
   boolean replicated;
 
   /** Background tasks that use {@link #view}. It is closed only after the last of them. */
   int taskCount;
 
-  HeldCut(FreezeTerms terms, long position, long logIndex, Engine.Snapshot view, long nanoTime) {
+  RetainedSnapshot(
+      RetentionOptions terms, long position, long logIndex, Engine.Snapshot view, long nanoTime) {
     this.terms = terms;
     this.position = position;
     this.logIndex = logIndex;
@@ -55,31 +59,38 @@ final class HeldCut {
     this.checkpointDeadlineNanoTime = nanoTime;
   }
 
-  /** Returns the cut in {@code checkpoint}, or null if its description is damaged or unknown. */
-  static @Nullable HeldCut restore(Checkpoint checkpoint, long nanoTime) {
+  /** Returns the cut in {@code checkpoint}, or null if its description is corrupted or unknown. */
+  static @Nullable RetainedSnapshot restore(Checkpoint checkpoint, long nanoTime) {
     ByteReader reader = new ByteReader(checkpoint.getDescription());
     if (reader.getRemaining() <= Integer.BYTES
         || reader.readInt() != computeChecksum(reader)
         || reader.readByte() != FORMAT_VERSION) {
       return null;
     }
-    return new HeldCut(
-        FreezeTerms.readFrom(reader), reader.readLong(), reader.readLong(), checkpoint, nanoTime);
+    return new RetainedSnapshot(
+        RetentionOptions.readFrom(reader),
+        reader.readLong(),
+        reader.readLong(),
+        checkpoint,
+        nanoTime);
   }
 
   /**
    * Returns the cut of {@code offer}, which arrived at {@code nanoTime}, with the source's lease.
    */
-  static HeldCut createFromOffer(Request.OfferFrozen offer, Checkpoint checkpoint, long nanoTime) {
-    HeldCut cut =
-        new HeldCut(offer.terms(), offer.position(), offer.logIndex(), checkpoint, nanoTime);
+  static RetainedSnapshot createFromOffer(
+      Request.OfferSnapshot offer, Checkpoint checkpoint, long nanoTime) {
+    RetainedSnapshot cut =
+        new RetainedSnapshot(
+            offer.terms(), offer.position(), offer.logIndex(), checkpoint, nanoTime);
     cut.expiryNanoTime = nanoTime + offer.remainingLeaseNanos();
     cut.replicated = true;
     return cut;
   }
 
   /** Describes the limit that a cut exceeds by retaining {@code byteCount} bytes; else null. */
-  static @Nullable String findExceededLimit(FreezeTerms terms, long byteCount, long freeBytes) {
+  static @Nullable String findExceededLimit(
+      RetentionOptions terms, long byteCount, long freeBytes) {
     if (byteCount > terms.diskBudgetBytes()) {
       return "its disk budget of " + terms.diskBudgetBytes() + " bytes";
     }
@@ -88,8 +99,8 @@ final class HeldCut {
         : null;
   }
 
-  Request.OfferFrozen createOffer(String sourceId, long nanoTime) {
-    return new Request.OfferFrozen(
+  Request.OfferSnapshot createOffer(String sourceId, long nanoTime) {
+    return new Request.OfferSnapshot(
         terms, position, logIndex, getRemainingLeaseNanos(nanoTime), sourceId);
   }
 
@@ -104,15 +115,15 @@ final class HeldCut {
   }
 
   long getId() {
-    return terms.frozenId();
+    return terms.snapshotId();
   }
 
   boolean isDurable() {
     return view instanceof Checkpoint;
   }
 
-  FrozenCutStatus getStatus(long nanoTime) {
-    return new FrozenCutStatus(
+  RetainedSnapshotStatus getStatus(long nanoTime) {
+    return new RetainedSnapshotStatus(
         getId(),
         position,
         terms.owner(),

@@ -15,35 +15,41 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A verified copy's durable term and last entry, in memory that outlives the process but not the
+ * A verified replica's durable term and last entry, in memory that outlives the process but not the
  * boot. No backup contains it, so it shows whether the disk that a restarted process finds is the
  * one that the previous process left.
  */
-public final class Mirror {
-  private static final Logger LOGGER = LoggerFactory.getLogger(Mirror.class);
+public final class RollbackRecord {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RollbackRecord.class);
   private static final String FILE_NAME = "mirror";
   private static final int FORMAT_VERSION = 1;
   private static final int MAX_FILE_BYTES = 128;
   private static final long REFRESH_INTERVAL_NANOS = SECONDS.toNanos(10);
 
-  /** After this long, the copy may have run on another machine since the mirror was written. */
+  /**
+   * After this long, the replica may have run on another machine since the rollback-detection
+   * record was written.
+   */
   private static final long MAX_AGE_NANOS = SECONDS.toNanos(600);
 
   private final Disk disk;
   private final LogIdentity identity;
   private final EntryLog log;
   private @Nullable DiskFile file;
-  private long mirroredTerm;
-  private EntryId mirroredEntry = EntryId.NONE;
+  private long recordedTerm;
+  private EntryId recordedEntry = EntryId.NONE;
   private long writeTime;
 
-  public Mirror(Disk disk, LogIdentity identity, EntryLog log) {
+  public RollbackRecord(Disk disk, LogIdentity identity, EntryLog log) {
     this.disk = disk;
     this.identity = identity;
     this.log = log;
   }
 
-  /** Returns whether a recent mirror verifies the recovered log, and otherwise deletes it. */
+  /**
+   * Returns whether a recent rollback-detection record verifies the recovered log, and otherwise
+   * deletes it.
+   */
   public boolean verifyLog(long now) throws IOException {
     ByteReader body;
     try (DiskFile existing = disk.openFile(FILE_NAME)) {
@@ -64,20 +70,23 @@ public final class Mirror {
     return false;
   }
 
-  /** Records the log's durable state. A verified copy calls this before it relies on that state. */
+  /**
+   * Records the log's durable state. A verified replica calls this before it relies on that state.
+   */
   public void update(long now) {
-    if (mirroredTerm == log.getDurableTerm()
-        && mirroredEntry.equals(log.getDurable())
+    if (recordedTerm == log.getDurableTerm()
+        && recordedEntry.equals(log.getDurable())
         && now - writeTime < REFRESH_INTERVAL_NANOS) {
       return;
     }
-    mirroredTerm = log.getDurableTerm();
-    mirroredEntry = log.getDurable();
+    recordedTerm = log.getDurableTerm();
+    recordedEntry = log.getDurable();
     writeTime = now;
     ByteWriter body = new ByteWriter();
     identity.writeTo(body);
-    mirroredEntry.writeTo(body.writeLong(now).writeVarLong(mirroredTerm));
-    // The version is the checksum seed, so a mirror in another format verifies nothing.
+    recordedEntry.writeTo(body.writeLong(now).writeVarLong(recordedTerm));
+    // The version is the checksum seed, so a rollback-detection record in another format verifies
+    // nothing.
     writeFile(Arrays.copyOf(Frames.encode(FORMAT_VERSION, body), MAX_FILE_BYTES));
   }
 
@@ -92,9 +101,13 @@ public final class Mirror {
     }
   }
 
-  /** A missing mirror only slows a restart, but an outdated one could verify an old disk. */
+  /**
+   * A missing rollback-detection record only slows a restart, but an outdated one could verify an
+   * old disk.
+   */
   private void discardFile(IOException cause) {
-    LOGGER.debug("Cannot write the mirror; this copy will restart unverified", cause);
+    LOGGER.debug(
+        "Cannot write the rollback-detection record; this replica will restart unverified", cause);
     try {
       disk.deleteFile(FILE_NAME);
       if (file != null) {
@@ -102,7 +115,7 @@ public final class Mirror {
         file = null;
       }
     } catch (IOException error) {
-      throw new UncheckedIOException("cannot delete the outdated mirror", error);
+      throw new UncheckedIOException("cannot delete the outdated rollback-detection record", error);
     }
   }
 }

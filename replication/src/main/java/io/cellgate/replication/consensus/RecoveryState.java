@@ -1,7 +1,7 @@
 package io.cellgate.replication.consensus;
 
-/** How far a copy's disk can be trusted to hold everything that the copy has promised. */
-enum Standing {
+/** How far a replica's disk can be trusted to hold everything that the replica has promised. */
+enum RecoveryState {
   /** Started on an empty disk, and not verified since. */
   EMPTY("has an empty disk"),
   /** Restarted on a disk that may have been restored from a backup. */
@@ -12,7 +12,7 @@ enum Standing {
 
   final String description;
 
-  Standing(String description) {
+  RecoveryState(String description) {
     this.description = description;
   }
 }

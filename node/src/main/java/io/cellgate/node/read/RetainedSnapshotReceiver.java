@@ -12,10 +12,10 @@ import io.cellgate.storage.Engine;
 import io.cellgate.storage.EngineCorruptedException;
 import io.cellgate.storage.StateChunk;
 import io.cellgate.storage.Write;
-import io.cellgate.transport.protocol.FreezeTerms;
-import io.cellgate.transport.protocol.FrozenCutStatus;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
+import io.cellgate.transport.protocol.RetainedSnapshotStatus;
+import io.cellgate.transport.protocol.RetentionOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
@@ -32,24 +32,26 @@ import org.slf4j.LoggerFactory;
 /**
  * Copies an offered cut from its holders into a new checkpoint, one cut at a time. All holders have
  * the same keys, so each chunk comes from the one that offered last. A restart deletes an
- * incomplete copy, and the next offer starts it again.
+ * incomplete replica, and the next offer starts it again.
  */
-final class CutReceiver {
-  private static final Logger LOGGER = LoggerFactory.getLogger(CutReceiver.class);
+final class RetainedSnapshotReceiver {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RetainedSnapshotReceiver.class);
   private static final long BYTES_PER_SECOND = 8_000_000;
 
-  /** The delay after a failed read, and between chunks while either copy is busy. */
+  /** The delay after a failed read, and between chunks while either replica is busy. */
   private static final long RETRY_DELAY_NANOS = SECONDS.toNanos(1);
 
   /** Offers end when the site has a holder again, or when no holder is reachable. */
   private static final long OFFER_TIMEOUT_NANOS = SECONDS.toNanos(30);
 
-  /** After a copy has failed, its cut is refused for this long, so that another copy gets it. */
+  /**
+   * After a replica has failed, its cut is refused for this long, so that another replica gets it.
+   */
   private static final long REFUSAL_NANOS = SECONDS.toNanos(10);
 
   private final NodeContext context;
   private final Engine engine;
-  private final FrozenCuts cuts;
+  private final RetainedSnapshots cuts;
   private final PeerLinks links;
   private final BooleanSupplier isBusy;
   private final LongAdder receivedCuts;
@@ -57,10 +59,10 @@ final class CutReceiver {
   private final Map<Long, Long> refusalEndNanoTimes = new HashMap<>();
   private @Nullable Transfer transfer;
 
-  CutReceiver(
+  RetainedSnapshotReceiver(
       NodeContext context,
       Engine engine,
-      FrozenCuts cuts,
+      RetainedSnapshots cuts,
       PeerLinks links,
       BooleanSupplier isBusy) {
     this.context = context;
@@ -72,21 +74,23 @@ final class CutReceiver {
     this.receivedBytes = context.counters().getCounter("node_cut_bytes_received_total");
   }
 
-  void handleOffer(Call call, Request.OfferFrozen offer) {
-    long frozenId = offer.terms().frozenId();
+  void handleOffer(Call call, Request.OfferSnapshot offer) {
+    long snapshotId = offer.terms().snapshotId();
     Transfer current = transfer;
-    if (cuts.isReleasedByOwner(frozenId)) {
-      cuts.failCall(call, FrozenCuts.RELEASED_BY_OWNER);
+    if (cuts.isReleasedByOwner(snapshotId)) {
+      cuts.failCall(call, RetainedSnapshots.RELEASED_BY_OWNER);
       return;
     }
-    if (current != null && current.getId() == frozenId) {
+    if (current != null && current.getId() == snapshotId) {
       current.offer = offer;
       current.offerNanoTime = context.loop().nanoTime();
-    } else if (!cuts.hasCut(frozenId)) {
-      if (current != null || cuts.isFull() || refusalEndNanoTimes.containsKey(frozenId)) {
+    } else if (!cuts.hasCut(snapshotId)) {
+      if (current != null || cuts.isFull() || refusalEndNanoTimes.containsKey(snapshotId)) {
         call.fail(
             ClusterError.OVERLOADED,
-            "Refused: copy " + context.spec().id() + " cannot receive the frozen cut now");
+            "Refused: replica "
+                + context.spec().id()
+                + " cannot receive the retained snapshot now");
         return;
       }
       Transfer started = new Transfer(offer);
@@ -97,7 +101,7 @@ final class CutReceiver {
   }
 
   /** Returns the cut that is being received. */
-  Optional<FrozenCutStatus> findStatus() {
+  Optional<RetainedSnapshotStatus> findStatus() {
     return Optional.ofNullable(transfer).filter(Transfer::isNeeded).map(Transfer::getStatus);
   }
 
@@ -108,7 +112,7 @@ final class CutReceiver {
 
   /** One sequence of steps, of which exactly one is pending until {@link #endTransfer}. */
   private final class Transfer {
-    Request.OfferFrozen offer;
+    Request.OfferSnapshot offer;
     long offerNanoTime = context.loop().nanoTime();
 
     /** Written by the blocking steps, and read on the event loop only after each has ended. */
@@ -117,16 +121,16 @@ final class CutReceiver {
     private byte[] nextKey = {};
     private volatile long retainedBytes;
 
-    Transfer(Request.OfferFrozen offer) {
+    Transfer(Request.OfferSnapshot offer) {
       this.offer = offer;
     }
 
     long getId() {
-      return offer.terms().frozenId();
+      return offer.terms().snapshotId();
     }
 
-    FrozenCutStatus getStatus() {
-      return new FrozenCutStatus(
+    RetainedSnapshotStatus getStatus() {
+      return new RetainedSnapshotStatus(
           getId(),
           offer.position(),
           offer.terms().owner(),
@@ -147,9 +151,9 @@ final class CutReceiver {
     }
 
     private void checkSize() {
-      FreezeTerms terms = offer.terms();
+      RetentionOptions terms = offer.terms();
       callSource(
-          new Request.MeasureFrozen(getId(), HeldCut.DATA_KEYS),
+          new Request.MeasureSnapshot(getId(), RetainedSnapshot.DATA_KEYS),
           Reply.Size.class,
           size ->
               runStep(
@@ -158,10 +162,10 @@ final class CutReceiver {
           this::checkSize);
     }
 
-    private void requestChunk(boolean yields) {
+    private void requestChunk(boolean lowPriority) {
       long startNanoTime = context.loop().nanoTime();
       callSource(
-          new Request.ReadFrozenChunk(getId(), yields, nextKey),
+          new Request.ReadSnapshotChunk(getId(), lowPriority, nextKey),
           Reply.Chunk.class,
           chunk -> storeChunk(chunk, startNanoTime),
           () -> requestChunk(false));
@@ -187,7 +191,7 @@ final class CutReceiver {
 
     private void storeChunk(Reply.Chunk chunk, long startNanoTime) {
       Checkpoint target = requireNonNull(checkpoint);
-      HeldCut cut = HeldCut.createFromOffer(offer, target, offerNanoTime);
+      RetainedSnapshot cut = RetainedSnapshot.createFromOffer(offer, target, offerNanoTime);
       runStep(
           () -> {
             if (!chunk.hasValidChecksum()) {
@@ -220,9 +224,10 @@ final class CutReceiver {
       context.loop().schedule(Math.max(0, intervalNanos - elapsedNanos), () -> requestChunk(true));
     }
 
-    private void completeTransfer(HeldCut cut) {
+    private void completeTransfer(RetainedSnapshot cut) {
       if (isNeeded()) {
-        LOGGER.info("Received the frozen cut of {}: {} bytes", cut.terms.owner(), retainedBytes);
+        LOGGER.info(
+            "Received the retained snapshot of {}: {} bytes", cut.terms.owner(), retainedBytes);
         receivedCuts.increment();
         cuts.addCut(cut);
         checkpoint = null;
@@ -241,7 +246,8 @@ final class CutReceiver {
                   work.run();
                   return true;
                 } catch (UncheckedIOException | EngineCorruptedException e) {
-                  LOGGER.warn("Cannot receive the frozen cut of {}: {}", owner, e.getMessage());
+                  LOGGER.warn(
+                      "Cannot receive the retained snapshot of {}: {}", owner, e.getMessage());
                   return false;
                 }
               },
@@ -263,8 +269,8 @@ final class CutReceiver {
     }
 
     /** Requires that a copy of {@code byteCount} bytes would not be released for its size. */
-    private static void requireSpace(FreezeTerms terms, long byteCount, long usableBytes) {
-      String limit = HeldCut.findExceededLimit(terms, byteCount, usableBytes - byteCount);
+    private static void requireSpace(RetentionOptions terms, long byteCount, long usableBytes) {
+      String limit = RetainedSnapshot.findExceededLimit(terms, byteCount, usableBytes - byteCount);
       if (limit != null) {
         String message = "it needs " + byteCount + " bytes, more than " + limit;
         throw new UncheckedIOException(message, new IOException(message));

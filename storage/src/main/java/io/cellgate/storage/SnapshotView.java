@@ -7,12 +7,12 @@ import java.util.NavigableMap;
 import org.jspecify.annotations.Nullable;
 
 /** One cut of a shard that stays readable, from any thread, until it is closed. */
-public final class FrozenView implements Engine.Snapshot {
+public final class SnapshotView implements Engine.Snapshot {
   private final Engine.Snapshot base;
   private final NavigableMap<byte[], Write> overlay;
   private final long memoryBytes;
 
-  FrozenView(Engine.Snapshot base, NavigableMap<byte[], Write> overlay) {
+  SnapshotView(Engine.Snapshot base, NavigableMap<byte[], Write> overlay) {
     this.base = base;
     this.overlay = overlay;
     this.memoryBytes = Write.sumMemoryBytes(overlay.values());

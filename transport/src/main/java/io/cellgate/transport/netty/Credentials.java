@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param secret the cluster secret, which every peer must prove that it holds
  * @param tls mutual TLS for every connection, or null for plaintext
  */
-public record Membership(
+public record Credentials(
     long clusterId,
     String localId,
     Map<String, Peer> peers,
@@ -30,8 +30,8 @@ public record Membership(
 
   /**
    * Returns the generations on which this process and {@code peerId} must agree: their own and,
-   * between copies of a shard, those of all its copies. A replaced node that is still alive can
-   * then be in no quorum with any copy that knows its replacement.
+   * between replicas of a shard, those of all its replicas. A replaced node that is still alive can
+   * then be in no quorum with any replica that knows its replacement.
    */
   String describeGenerations(String peerId) {
     Peer local = findPeer(localId);

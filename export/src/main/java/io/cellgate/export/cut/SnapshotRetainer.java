@@ -6,9 +6,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.core.topology.NodeSpec;
 import io.cellgate.export.ExportException;
-import io.cellgate.transport.protocol.FreezeTerms;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
+import io.cellgate.transport.protocol.RetentionOptions;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,10 +19,10 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
- * Freezes a fresh cut on one copy in each site. After a site loss two holders are left, so one is
- * still a replica even if the other is elected primary.
+ * Retains a fresh cut on one replica in each site. After a site loss two holders are left, so one
+ * is still a replica even if the other is elected primary.
  */
-public final class CutFreezer {
+public final class SnapshotRetainer {
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
   private static final long PIN_WAIT_NANOS = SECONDS.toNanos(4);
   private static final int REQUIRED_SITE_COUNT = 2;
@@ -32,102 +32,102 @@ public final class CutFreezer {
   private final Duration lease;
   private final long diskBudgetBytes;
 
-  public CutFreezer(NodeClient client, String owner, Duration lease, long diskBudgetBytes) {
+  public SnapshotRetainer(NodeClient client, String owner, Duration lease, long diskBudgetBytes) {
     this.client = client;
     this.owner = owner;
     this.lease = lease;
     this.diskBudgetBytes = diskBudgetBytes;
   }
 
-  /** Freezes a cut at or above {@code minPosition}, trying newer cuts until {@code timeout}. */
-  public DurableCut freezeCut(long minPosition, Duration timeout) throws InterruptedException {
+  /** Retains a cut at or above {@code minPosition}, trying newer cuts until {@code timeout}. */
+  public DurableCut retainSnapshot(long minPosition, Duration timeout) throws InterruptedException {
     long startNanoTime = System.nanoTime();
     while (true) {
       try {
-        return attemptFreeze(minPosition);
+        return attemptRetention(minPosition);
       } catch (ExportException e) {
         if (System.nanoTime() - startNanoTime >= timeout.toNanos()) {
-          throw new ExportException("cannot freeze a cut: " + e.getMessage(), e);
+          throw new ExportException("cannot retain a cut: " + e.getMessage(), e);
         }
         Thread.sleep(RETRY_DELAY);
       }
     }
   }
 
-  private DurableCut attemptFreeze(long minPosition) {
-    Map<NodeSpec, Reply.FrozenList> roles = client.listFrozenCuts();
+  private DurableCut attemptRetention(long minPosition) {
+    Map<NodeSpec, Reply.SnapshotList> roles = client.listRetainedSnapshots();
     List<List<NodeSpec>> candidates =
         IntStream.range(0, client.getTopology().getShardCount())
             .mapToObj(shard -> chooseHolders(shard, roles))
             .toList();
     List<NodeSpec> nodes = candidates.stream().flatMap(List::stream).toList();
-    long frozenId = new SecureRandom().nextLong();
+    long snapshotId = new SecureRandom().nextLong();
     long position = Math.max(minPosition, client.getPosition());
     Map<NodeSpec, Reply> replies =
         client.callAll(
             nodes,
-            new Request.Freeze(
-                new Request.Pin(position, Cluster.MAX_STALENESS_NANOS, PIN_WAIT_NANOS),
-                new FreezeTerms(frozenId, owner, lease.toNanos(), diskBudgetBytes),
+            new Request.RetainSnapshot(
+                new Request.ReadOptions(position, Cluster.MAX_STALENESS_NANOS, PIN_WAIT_NANOS),
+                new RetentionOptions(snapshotId, owner, lease.toNanos(), diskBudgetBytes),
                 true));
     try {
       return new DurableCut(
-          frozenId,
+          snapshotId,
           position,
-          candidates.stream().map(copies -> confirmShard(copies, replies)).toList());
+          candidates.stream().map(replicas -> confirmShard(replicas, replies)).toList());
     } catch (ExportException e) {
-      client.releaseCut(frozenId);
+      client.releaseCut(snapshotId);
       throw e;
     }
   }
 
-  private List<NodeSpec> chooseHolders(int shard, Map<NodeSpec, Reply.FrozenList> roles) {
+  private List<NodeSpec> chooseHolders(int shard, Map<NodeSpec, Reply.SnapshotList> roles) {
     List<NodeSpec> replicas = new ArrayList<>();
     List<NodeSpec> primaries = new ArrayList<>();
-    // The copies that are least likely to become the primary come last in the topology.
-    for (NodeSpec copy : client.getTopology().getCopies(shard).reversed()) {
-      Reply.FrozenList role = roles.get(copy);
+    // The replicas that are least likely to become the primary come last in the topology.
+    for (NodeSpec replica : client.getTopology().getReplicas(shard).reversed()) {
+      Reply.SnapshotList role = roles.get(replica);
       if (role != null && role.readable()) {
-        (role.primary() ? primaries : replicas).add(copy);
+        (role.primary() ? primaries : replicas).add(replica);
       }
     }
     if (replicas.isEmpty()) {
       throw new ExportException("shard " + shard + " has no replica that is reachable and current");
     }
-    // The primary may be the only current copy of its site. It serves no reads.
+    // The primary may be the only current replica of its site. It serves no reads.
     List<NodeSpec> holders = new ArrayList<>(replicas);
     holders.addAll(primaries);
     if (countSites(replicas) >= REQUIRED_SITE_COUNT) {
       Set<String> sites = new HashSet<>();
-      holders.removeIf(copy -> !sites.add(copy.site()));
+      holders.removeIf(replica -> !sites.add(replica.site()));
     }
     return holders;
   }
 
   private static DurableCut.Shard confirmShard(
-      List<NodeSpec> copies, Map<NodeSpec, Reply> replies) {
+      List<NodeSpec> replicas, Map<NodeSpec, Reply> replies) {
     List<NodeSpec> holders = new ArrayList<>();
     List<String> problems = new ArrayList<>();
     long logIndex = 0;
-    for (NodeSpec copy : copies) {
-      switch (requireNonNull(replies.get(copy))) {
+    for (NodeSpec replica : replicas) {
+      switch (requireNonNull(replies.get(replica))) {
         case Reply.Reached reached -> {
           logIndex = reached.logIndex();
-          holders.add(copy);
+          holders.add(replica);
         }
         case Reply.Failed failed -> problems.add(failed.error().getMessage());
-        case Reply.TooOld _ -> problems.add("The cut was too old for " + copy.id());
-        default -> problems.add("Copy " + copy.id() + " is unreachable");
+        case Reply.TooOld _ -> problems.add("The cut was too old for " + replica.id());
+        default -> problems.add("Replica " + replica.id() + " is unreachable");
       }
     }
-    if (countSites(holders) < Math.min(REQUIRED_SITE_COUNT, countSites(copies))
-        || holders.size() < Math.min(REQUIRED_SITE_COUNT, copies.size())) {
+    if (countSites(holders) < Math.min(REQUIRED_SITE_COUNT, countSites(replicas))
+        || holders.size() < Math.min(REQUIRED_SITE_COUNT, replicas.size())) {
       throw new ExportException(String.join("; ", problems));
     }
     return new DurableCut.Shard(logIndex, holders.stream().map(NodeSpec::id).toList());
   }
 
-  private static long countSites(List<NodeSpec> copies) {
-    return copies.stream().map(NodeSpec::site).distinct().count();
+  private static long countSites(List<NodeSpec> replicas) {
+    return replicas.stream().map(NodeSpec::site).distinct().count();
   }
 }

@@ -25,20 +25,20 @@ import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
-/** A copy with a few damaged bytes gives no wrong answer, and rebuilds from its peers. */
-class DamagedFileIT {
+/** A replica with a few corrupted bytes gives no wrong answer, and rebuilds from its peers. */
+class CorruptedFileIT {
   private static final String ID = "shard-0-c-0";
   private static final int ROW_COUNT = 2000;
 
   @Test
-  void damagedLogSegmentAndDamagedTableFileAreDetectedAndRebuilt() throws Exception {
+  void corruptedLogSegmentAndCorruptedTableFileAreDetectedAndRebuilt() throws Exception {
     try (TestCluster cluster = TestCluster.start(1)) {
       NodeDisks disks = new NodeDisks(cluster.getConfig());
       List<String> rows = insertRows(cluster);
-      Waiting.waitUntil("the copy serves the rows", () -> readFromCopy(cluster, rows));
+      Waiting.waitUntil("the replica serves the rows", () -> readFromReplica(cluster, rows));
 
       cluster.kill(ID);
-      NodeDisks.damageFile(disks.listLogSegments(ID).getFirst(), 0.3);
+      NodeDisks.corruptFile(disks.listLogSegments(ID).getFirst(), 0.3);
       assertRebuilt(cluster, rows);
 
       // Rows reach the engine after the history's 7 s, and a table file at the next flush.
@@ -47,7 +47,7 @@ class DamagedFileIT {
           Duration.ofMinutes(3),
           () -> findLargestTableFile(cluster).toFile().length() > 100_000);
       cluster.kill(ID);
-      NodeDisks.damageFile(findLargestTableFile(cluster), 0.3);
+      NodeDisks.corruptFile(findLargestTableFile(cluster), 0.3);
       assertRebuilt(cluster, rows);
     }
   }
@@ -63,7 +63,7 @@ class DamagedFileIT {
     try (Connection connection = cluster.connect("a")) {
       Statements.execute(connection, "CREATE TABLE documents (id INT PRIMARY KEY, body TEXT)");
       Statements.execute(connection, "INSERT INTO documents VALUES " + String.join(",", rows));
-      // A damaged last frame would be dropped as a torn write, so the rows must not be in it.
+      // A corrupted last frame would be dropped as a torn write, so the rows must not be in it.
       for (int i = 0; i < 3; i++) {
         Statements.execute(connection, "REPLACE INTO documents VALUES " + rows.get(i));
       }
@@ -75,28 +75,29 @@ class DamagedFileIT {
     cluster.startStopped();
     cluster.waitUntilServing();
     try (Connection connection = cluster.connect("c")) {
-      // A long snapshot holds the damaged engine open.
+      // A long snapshot holds the corrupted engine open.
       Statements.execute(connection, "START TRANSACTION WITH CONSISTENT SNAPSHOT");
-      assertDamageFound(cluster, rows);
+      assertCorruptionFound(cluster, rows);
     }
-    Waiting.waitUntil("the rebuilt copy serves the rows", () -> readFromCopy(cluster, rows));
+    Waiting.waitUntil("the rebuilt replica serves the rows", () -> readFromReplica(cluster, rows));
   }
 
-  private static void assertDamageFound(TestCluster cluster, List<String> rows) {
+  private static void assertCorruptionFound(TestCluster cluster, List<String> rows) {
     List<List<String>> answers = new ArrayList<>();
     Waiting.waitUntil(
-        "the copy finds the damage",
+        "the replica finds the corruption",
         () -> {
           answers.add(readRows(cluster));
-          return getCopy(cluster).process().counters().get("node_rebuilds_total") == 1;
+          return getReplica(cluster).process().counters().get("node_rebuilds_total") == 1;
         });
     assertThat(answers).allMatch(rows::equals);
   }
 
-  /** Site c has no other copy, so its router prefers this one. */
-  private static boolean readFromCopy(TestCluster cluster, List<String> rows) throws SQLException {
-    long readCount = getCopy(cluster).readsServed();
-    return readRows(cluster).equals(rows) && getCopy(cluster).readsServed() > readCount + 1;
+  /** Site c has no other replica, so its router prefers this one. */
+  private static boolean readFromReplica(TestCluster cluster, List<String> rows)
+      throws SQLException {
+    long readCount = getReplica(cluster).readsServed();
+    return readRows(cluster).equals(rows) && getReplica(cluster).readsServed() > readCount + 1;
   }
 
   private static List<String> readRows(TestCluster cluster) throws SQLException {
@@ -125,7 +126,7 @@ class DamagedFileIT {
     }
   }
 
-  private static ClusterStatus.Node getCopy(TestCluster cluster) {
+  private static ClusterStatus.Node getReplica(TestCluster cluster) {
     return cluster.getStatus().getNode(ID);
   }
 }

@@ -13,9 +13,9 @@ import io.cellgate.storage.Engine;
 import io.cellgate.storage.EngineCorruptedException;
 import io.cellgate.storage.StateChunk;
 import io.cellgate.transport.Network;
-import io.cellgate.transport.protocol.FrozenCutStatus;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
+import io.cellgate.transport.protocol.RetainedSnapshotStatus;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
@@ -23,42 +23,44 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** Serves the requests that name a frozen cut, from routers, exports and other copies. */
-public final class FrozenReads {
+/** Serves the requests that name a retained snapshot, from routers, exports and other replicas. */
+public final class SnapshotReads {
   private static final int MAX_CONCURRENT_SCANS = 4;
 
-  /** A copy whose applied position trails its committed one by this much has no time to spare. */
+  /**
+   * A replica whose applied position trails its committed one by this much has no time to spare.
+   */
   private static final long MAX_APPLY_LAG_NANOS = MILLISECONDS.toNanos(250);
 
   private final NodeContext context;
-  private final FrozenCuts cuts;
+  private final RetainedSnapshots cuts;
   private final ReadService reads;
   private final LongAdder scannedPages;
-  private final LongAdder yieldedPages;
+  private final LongAdder deferredPages;
   private final PeerLinks links;
   private final HolderMonitor holders;
-  private final CutReceiver receiver;
+  private final RetainedSnapshotReceiver receiver;
   private int scanCount;
 
-  public FrozenReads(
+  public SnapshotReads(
       NodeContext context,
-      FrozenCuts cuts,
+      RetainedSnapshots cuts,
       ReadService reads,
       Engine engine,
-      List<NodeSpec> copies,
+      List<NodeSpec> replicas,
       Network network) {
     this.context = context;
     this.cuts = cuts;
     this.reads = reads;
     this.scannedPages = context.counters().getCounter("node_export_pages_total");
-    this.yieldedPages = context.counters().getCounter("node_export_pages_yielded_total");
-    this.links = new PeerLinks(context, copies, network);
-    this.holders = new HolderMonitor(context, cuts, copies, links);
-    this.receiver = new CutReceiver(context, engine, cuts, links, this::isBusy);
+    this.deferredPages = context.counters().getCounter("node_export_pages_yielded_total");
+    this.links = new PeerLinks(context, replicas, network);
+    this.holders = new HolderMonitor(context, cuts, replicas, links);
+    this.receiver = new RetainedSnapshotReceiver(context, engine, cuts, links, this::isBusy);
   }
 
-  /** Returns the cuts that this copy holds, and the one that it is receiving. */
-  public List<FrozenCutStatus> getStatuses() {
+  /** Returns the cuts that this replica holds, and the one that it is receiving. */
+  public List<RetainedSnapshotStatus> getStatuses() {
     return Stream.concat(cuts.getStatuses().stream(), receiver.findStatus().stream()).toList();
   }
 
@@ -71,73 +73,73 @@ public final class FrozenReads {
     }
   }
 
-  public void handle(Call call, Request.ForFrozenCut request, boolean primary) {
+  public void handle(Call call, Request.ForRetainedSnapshot request, boolean primary) {
     switch (request) {
-      case Request.ReadFrozen read ->
+      case Request.ReadSnapshot read ->
           reads.getQueue().submit(call, true, () -> readPage(call, read));
-      case Request.ScanFrozen scan -> scanPage(call, scan, primary);
-      case Request.MeasureFrozen measure ->
+      case Request.ScanSnapshot scan -> scanPage(call, scan, primary);
+      case Request.MeasureSnapshot measure ->
           readCheckpoint(
               call,
-              measure.frozenId(),
+              measure.snapshotId(),
               checkpoint -> new Reply.Size(checkpoint.estimateBytes(measure.range())));
-      case Request.RenewFrozen renewal -> {
+      case Request.RenewSnapshot renewal -> {
         cuts.renew(renewal);
         call.reply(listCuts(primary));
       }
-      case Request.ListFrozen _ -> call.reply(listCuts(primary));
-      case Request.OfferFrozen offer -> receiver.handleOffer(call, offer);
-      case Request.ReadFrozenChunk read -> readChunk(call, read);
+      case Request.ListSnapshots _ -> call.reply(listCuts(primary));
+      case Request.OfferSnapshot offer -> receiver.handleOffer(call, offer);
+      case Request.ReadSnapshotChunk read -> readChunk(call, read);
     }
   }
 
-  private Reply.FrozenList listCuts(boolean primary) {
-    return new Reply.FrozenList(primary, reads.isReadable(), getStatuses());
+  private Reply.SnapshotList listCuts(boolean primary) {
+    return new Reply.SnapshotList(primary, reads.isReadable(), getStatuses());
   }
 
-  private void readChunk(Call call, Request.ReadFrozenChunk request) {
-    if (request.yields() && isBusy()) {
+  private void readChunk(Call call, Request.ReadSnapshotChunk request) {
+    if (request.lowPriority() && isBusy()) {
       refuseScan(call);
       return;
     }
-    KeyRange range = new KeyRange(request.startKey(), HeldCut.DATA_KEYS.end());
+    KeyRange range = new KeyRange(request.startKey(), RetainedSnapshot.DATA_KEYS.end());
     int chunkBytes = context.limits().cutChunkBytes();
     readCheckpoint(
         call,
-        request.frozenId(),
+        request.snapshotId(),
         checkpoint -> new Reply.Chunk(StateChunk.readChunk(checkpoint, range, chunkBytes).bytes()));
   }
 
-  private void readPage(Call call, Request.ReadFrozen request) {
-    HeldCut cut = cuts.findOrFail(request.frozenId(), call);
+  private void readPage(Call call, Request.ReadSnapshot request) {
+    RetainedSnapshot cut = cuts.findOrFail(request.snapshotId(), call);
     if (cut != null) {
       try {
         reads.sendRows(call, context.programs().run(request.work(), new ReadOnlyView(cut.view)));
       } catch (EngineCorruptedException e) {
-        failDamagedCut(call, cut);
+        failCorruptedCut(call, cut);
       }
     }
   }
 
-  private void scanPage(Call call, Request.ScanFrozen request, boolean primary) {
-    if (receiver.findStatus().filter(cut -> cut.id() == request.frozenId()).isPresent()) {
+  private void scanPage(Call call, Request.ScanSnapshot request, boolean primary) {
+    if (receiver.findStatus().filter(cut -> cut.id() == request.snapshotId()).isPresent()) {
       call.fail(
           ClusterError.OVERLOADED,
-          "Refused: copy " + context.spec().id() + " is still receiving the frozen cut");
-    } else if (cuts.findOrFail(request.frozenId(), call) == null) {
+          "Refused: replica " + context.spec().id() + " is still receiving the retained snapshot");
+    } else if (cuts.findOrFail(request.snapshotId(), call) == null) {
       return;
     } else if (primary) {
       call.fail(
           ClusterError.NOT_FRESH,
-          "Refused: copy " + context.spec().id() + " is a primary, which serves no export");
-    } else if (request.yields() && isBusy()) {
-      yieldedPages.increment();
+          "Refused: replica " + context.spec().id() + " is a primary, which serves no export");
+    } else if (request.lowPriority() && isBusy()) {
+      deferredPages.increment();
       refuseScan(call);
     } else {
       ProgramRunner programs = context.programs().createWithEmptyCache();
       readCheckpoint(
           call,
-          request.frozenId(),
+          request.snapshotId(),
           checkpoint -> {
             scannedPages.increment();
             return programs.run(request.work(), new ReadOnlyView(checkpoint));
@@ -152,8 +154,8 @@ public final class FrozenReads {
   }
 
   /** Answers {@code call} with the result of {@code read}, which runs off the event loop. */
-  private void readCheckpoint(Call call, long frozenId, Function<Checkpoint, Reply> read) {
-    HeldCut cut = cuts.findOrFail(frozenId, call);
+  private void readCheckpoint(Call call, long snapshotId, Function<Checkpoint, Reply> read) {
+    RetainedSnapshot cut = cuts.findOrFail(snapshotId, call);
     if (cut == null) {
       return;
     }
@@ -173,16 +175,16 @@ public final class FrozenReads {
         },
         reply -> {
           scanCount--;
-          reply.ifPresentOrElse(call::reply, () -> failDamagedCut(call, cut));
+          reply.ifPresentOrElse(call::reply, () -> failCorruptedCut(call, cut));
         });
   }
 
   private void refuseScan(Call call) {
-    call.fail(ClusterError.OVERLOADED, "Refused: copy " + context.spec().id() + " is busy");
+    call.fail(ClusterError.OVERLOADED, "Refused: replica " + context.spec().id() + " is busy");
   }
 
-  private void failDamagedCut(Call call, HeldCut cut) {
-    cuts.release(cut, "its files are damaged");
+  private void failCorruptedCut(Call call, RetainedSnapshot cut) {
+    cuts.release(cut, "its files are corrupted");
     cuts.findOrFail(cut.getId(), call);
   }
 }

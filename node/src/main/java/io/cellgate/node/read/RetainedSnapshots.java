@@ -9,12 +9,12 @@ import io.cellgate.node.state.ShardState;
 import io.cellgate.storage.Checkpoint;
 import io.cellgate.storage.Engine;
 import io.cellgate.storage.EngineCorruptedException;
-import io.cellgate.storage.FrozenView;
+import io.cellgate.storage.SnapshotView;
 import io.cellgate.storage.VersionStore;
 import io.cellgate.storage.Write;
-import io.cellgate.transport.protocol.FrozenCutStatus;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
+import io.cellgate.transport.protocol.RetainedSnapshotStatus;
 import java.io.UncheckedIOException;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -28,14 +28,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The cuts that this copy keeps readable beyond its history, each under a lease. A cut starts in
+ * The cuts that this replica keeps readable beyond its history, each under a lease. A cut starts in
  * memory. It becomes a checkpoint at once if it must be durable, else at its first renewal. Any
  * failure here releases a cut, and none stops the node. See journal/export.md.
  */
-public final class FrozenCuts {
+public final class RetainedSnapshots {
   static final String RELEASED_BY_OWNER = "it was released";
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(FrozenCuts.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(RetainedSnapshots.class);
 
   /** Long enough for a router's first renewal and for the flush that follows it. */
   private static final long CHECKPOINT_WINDOW_NANOS = SECONDS.toNanos(10);
@@ -45,7 +45,7 @@ public final class FrozenCuts {
 
   private final NodeContext context;
   private final Engine engine;
-  private final Map<Long, HeldCut> cuts = new LinkedHashMap<>();
+  private final Map<Long, RetainedSnapshot> cuts = new LinkedHashMap<>();
   private final LinkedHashMap<Long, String> releaseReasons = new LinkedHashMap<>();
 
   /** Replicated cuts that were released. A holder that missed the release still offers them. */
@@ -55,19 +55,19 @@ public final class FrozenCuts {
   private boolean checkingDisk;
   private long lastDiskCheckNanoTime;
 
-  public FrozenCuts(NodeContext context, Engine engine) {
+  public RetainedSnapshots(NodeContext context, Engine engine) {
     this.context = context;
     this.engine = engine;
     this.lastDiskCheckNanoTime = context.loop().nanoTime();
     for (Checkpoint checkpoint : engine.getStoredCheckpoints()) {
-      HeldCut cut = HeldCut.restore(checkpoint, context.loop().nanoTime());
+      RetainedSnapshot cut = RetainedSnapshot.restore(checkpoint, context.loop().nanoTime());
       if (cut == null || cuts.putIfAbsent(cut.getId(), cut) != null) {
         checkpoint.close();
       }
     }
   }
 
-  List<FrozenCutStatus> getStatuses() {
+  List<RetainedSnapshotStatus> getStatuses() {
     long now = context.loop().nanoTime();
     return cuts.values().stream().map(cut -> cut.getStatus(now)).toList();
   }
@@ -76,7 +76,7 @@ public final class FrozenCuts {
   public long getEvictionLimit() {
     long now = context.loop().nanoTime();
     long limit = Long.MAX_VALUE;
-    for (HeldCut cut : cuts.values()) {
+    for (RetainedSnapshot cut : cuts.values()) {
       if (!cut.isDurable() && now - cut.checkpointDeadlineNanoTime < 0) {
         limit = Math.min(limit, cut.position);
       }
@@ -87,7 +87,7 @@ public final class FrozenCuts {
   /** Releases the cuts whose lease or disk budget is spent. */
   void runMaintenance() {
     long now = context.loop().nanoTime();
-    for (HeldCut cut : List.copyOf(cuts.values())) {
+    for (RetainedSnapshot cut : List.copyOf(cuts.values())) {
       if (now - cut.expiryNanoTime >= 0) {
         release(cut, "its lease expired");
       }
@@ -98,25 +98,25 @@ public final class FrozenCuts {
     }
   }
 
-  /** Freezes the cut of {@code request}, at or below which nothing is in doubt, and answers. */
-  void freeze(Call call, Request.Freeze request) {
-    HeldCut cut = cuts.get(request.terms().frozenId());
+  /** Retains the cut of {@code request}, at or below which nothing is in doubt, and answers. */
+  void retain(Call call, Request.RetainSnapshot request) {
+    RetainedSnapshot cut = cuts.get(request.terms().snapshotId());
     if (cut == null && isFull()) {
       call.fail(
           ClusterError.OVERLOADED,
-          "Refused: copy " + context.spec().id() + " holds too many long snapshots");
+          "Refused: replica " + context.spec().id() + " holds too many long snapshots");
       return;
     }
     if (cut == null) {
       VersionStore versions = context.state().getVersions();
-      long position = request.pin().position();
+      long position = request.options().position();
       long now = context.loop().nanoTime();
       cut =
-          new HeldCut(
+          new RetainedSnapshot(
               request.terms(),
               position,
               versions.findLogIndex(position),
-              versions.freeze(position),
+              versions.retain(position),
               now);
       cut.checkpointDeadlineNanoTime = now + CHECKPOINT_WINDOW_NANOS;
       cuts.put(cut.getId(), cut);
@@ -129,10 +129,10 @@ public final class FrozenCuts {
     }
   }
 
-  void renew(Request.RenewFrozen request) {
-    HeldCut cut = cuts.get(request.frozenId());
+  void renew(Request.RenewSnapshot request) {
+    RetainedSnapshot cut = cuts.get(request.snapshotId());
     if (request.replicated() && request.leaseNanos() == 0) {
-      releasedIds.add(request.frozenId());
+      releasedIds.add(request.snapshotId());
       if (releasedIds.size() > MAX_REMEMBERED_RELEASES) {
         releasedIds.removeFirst();
       }
@@ -147,34 +147,35 @@ public final class FrozenCuts {
   }
 
   /** Takes ownership of {@code cut}, which was received from another holder. */
-  void addCut(HeldCut cut) {
+  void addCut(RetainedSnapshot cut) {
     cuts.put(cut.getId(), cut);
   }
 
-  boolean hasCut(long frozenId) {
-    return cuts.containsKey(frozenId);
+  boolean hasCut(long snapshotId) {
+    return cuts.containsKey(snapshotId);
   }
 
-  boolean isReleasedByOwner(long frozenId) {
-    return releasedIds.contains(frozenId);
+  boolean isReleasedByOwner(long snapshotId) {
+    return releasedIds.contains(snapshotId);
   }
 
-  /** Returns the cuts that this copy can offer. */
-  List<HeldCut> getReplicatedCuts() {
+  /** Returns the cuts that this replica can offer. */
+  List<RetainedSnapshot> getReplicatedCuts() {
     return cuts.values().stream().filter(cut -> cut.replicated && cut.isDurable()).toList();
   }
 
-  /** Returns the cut {@code frozenId}, or fails {@code call} with the reason and returns null. */
-  @Nullable HeldCut findOrFail(long frozenId, Call call) {
-    HeldCut cut = cuts.get(frozenId);
+  /** Returns the cut {@code snapshotId}, or fails {@code call} with the reason and returns null. */
+  @Nullable RetainedSnapshot findOrFail(long snapshotId, Call call) {
+    RetainedSnapshot cut = cuts.get(snapshotId);
     if (cut == null) {
-      failCall(call, releaseReasons.getOrDefault(frozenId, "it expired, was released or was lost"));
+      failCall(
+          call, releaseReasons.getOrDefault(snapshotId, "it expired, was released or was lost"));
     }
     return cut;
   }
 
   /** Runs {@code work} off the loop, and keeps the view of {@code cut} open until it has ended. */
-  <T> void runInBackground(HeldCut cut, Callable<T> work, Consumer<T> callback) {
+  <T> void runInBackground(RetainedSnapshot cut, Callable<T> work, Consumer<T> callback) {
     cut.taskCount++;
     context
         .loop()
@@ -187,7 +188,7 @@ public final class FrozenCuts {
             });
   }
 
-  void release(HeldCut cut, String reason) {
+  void release(RetainedSnapshot cut, String reason) {
     if (cuts.remove(cut.getId(), cut)) {
       releaseReasons.put(cut.getId(), reason);
       if (releaseReasons.size() > MAX_REMEMBERED_RELEASES) {
@@ -199,11 +200,11 @@ public final class FrozenCuts {
     }
   }
 
-  private boolean isHeld(HeldCut cut) {
+  private boolean isHeld(RetainedSnapshot cut) {
     return cut.equals(cuts.get(cut.getId()));
   }
 
-  private void closeIfUnused(HeldCut cut) {
+  private void closeIfUnused(RetainedSnapshot cut) {
     if (cut.taskCount == 0 && !isHeld(cut)) {
       cut.view.close();
     }
@@ -211,20 +212,20 @@ public final class FrozenCuts {
 
   void failCall(Call call, String reason) {
     call.fail(
-        ClusterError.FROZEN_CUT_UNAVAILABLE,
-        "Copy " + context.spec().id() + " does not hold the frozen cut: " + reason);
+        ClusterError.SNAPSHOT_UNAVAILABLE,
+        "Replica " + context.spec().id() + " does not hold the retained snapshot: " + reason);
   }
 
   boolean isFull() {
     long memoryBytes = 0;
-    for (HeldCut cut : cuts.values()) {
-      memoryBytes += cut.view instanceof FrozenView view ? view.getMemoryBytes() : 0;
+    for (RetainedSnapshot cut : cuts.values()) {
+      memoryBytes += cut.view instanceof SnapshotView view ? view.getMemoryBytes() : 0;
     }
-    return cuts.size() >= context.limits().maxFrozenCuts()
+    return cuts.size() >= context.limits().maxRetainedSnapshots()
         || memoryBytes > context.limits().historyBytes();
   }
 
-  private void requestCheckpoint(HeldCut cut) {
+  private void requestCheckpoint(RetainedSnapshot cut) {
     cut.checkpointRequested |=
         !cut.waitingCalls.isEmpty()
             || context.loop().nanoTime() - cut.checkpointDeadlineNanoTime < 0;
@@ -232,8 +233,8 @@ public final class FrozenCuts {
   }
 
   private void createNextCheckpoint() {
-    for (HeldCut cut : cuts.values()) {
-      if (!creatingCheckpoint && cut.checkpointRequested && cut.view instanceof FrozenView view) {
+    for (RetainedSnapshot cut : cuts.values()) {
+      if (!creatingCheckpoint && cut.checkpointRequested && cut.view instanceof SnapshotView view) {
         creatingCheckpoint = true;
         context
             .loop()
@@ -248,8 +249,8 @@ public final class FrozenCuts {
     }
   }
 
-  /** The overlay turns any engine state from the freeze up to the cut into the cut itself. */
-  private Optional<Checkpoint> createCheckpoint(HeldCut cut, List<Write> overlay) {
+  /** The overlay turns any engine state from the retain up to the cut into the cut itself. */
+  private Optional<Checkpoint> createCheckpoint(RetainedSnapshot cut, List<Write> overlay) {
     Checkpoint checkpoint = null;
     try {
       checkpoint = engine.createCheckpoint();
@@ -267,7 +268,7 @@ public final class FrozenCuts {
     return Optional.empty();
   }
 
-  private void acceptCheckpoint(HeldCut cut, Optional<Checkpoint> checkpoint) {
+  private void acceptCheckpoint(RetainedSnapshot cut, Optional<Checkpoint> checkpoint) {
     cut.checkpointRequested = false;
     cut.checkpointDeadlineNanoTime = context.loop().nanoTime();
     if (checkpoint.isPresent() && isHeld(cut)) {
@@ -287,7 +288,8 @@ public final class FrozenCuts {
   private record DiskUsage(List<Long> retainedBytes, long freeBytes) {}
 
   private void checkDiskUsage() {
-    List<HeldCut> durableCuts = cuts.values().stream().filter(HeldCut::isDurable).toList();
+    List<RetainedSnapshot> durableCuts =
+        cuts.values().stream().filter(RetainedSnapshot::isDurable).toList();
     if (durableCuts.isEmpty()) {
       return;
     }
@@ -310,25 +312,26 @@ public final class FrozenCuts {
               checkpoints.stream().map(Checkpoint::getRetainedBytes).toList(),
               engine.getFreeDiskBytes()));
     } catch (UncheckedIOException e) {
-      LOGGER.warn("The disk usage of the frozen cuts could not be measured", e);
+      LOGGER.warn("The disk usage of the retained snapshots could not be measured", e);
       return Optional.empty();
     }
   }
 
-  private void enforceDiskBudgets(List<HeldCut> measuredCuts, DiskUsage usage) {
+  private void enforceDiskBudgets(List<RetainedSnapshot> measuredCuts, DiskUsage usage) {
     for (int index = 0; index < measuredCuts.size(); index++) {
-      HeldCut cut = measuredCuts.get(index);
+      RetainedSnapshot cut = measuredCuts.get(index);
       cut.retainedBytes = usage.retainedBytes().get(index);
-      String limit = HeldCut.findExceededLimit(cut.terms, cut.retainedBytes, usage.freeBytes());
+      String limit =
+          RetainedSnapshot.findExceededLimit(cut.terms, cut.retainedBytes, usage.freeBytes());
       if (limit != null) {
         releaseForSpace(cut, limit);
       }
     }
   }
 
-  private void releaseForSpace(HeldCut cut, String limit) {
+  private void releaseForSpace(RetainedSnapshot cut, String limit) {
     String reason = "it retained " + cut.retainedBytes + " bytes, more than " + limit;
-    LOGGER.warn("Releasing the frozen cut of {}: {}", cut.terms.owner(), reason);
+    LOGGER.warn("Releasing the retained snapshot of {}: {}", cut.terms.owner(), reason);
     release(cut, reason);
   }
 }

@@ -32,9 +32,12 @@ import org.jspecify.annotations.Nullable;
  * A primary's side of the commit protocol for one term: it decides what may be appended, tracks
  * what is appended but not applied, and answers only from applied entries.
  */
-final class CommitLog {
-  /** From a PREPARE to the closure that covers its transaction's other PREPAREs in this site. */
-  private static final long CLOSURE_DELAY_NANOS = MILLISECONDS.toNanos(10);
+final class CommitParticipant {
+  /**
+   * From a PREPARE to the closed position that covers its transaction's other PREPAREs in this
+   * site.
+   */
+  private static final long CLOSE_DELAY_NANOS = MILLISECONDS.toNanos(10);
 
   /** Work that waits for the entry {@code index} to be applied. */
   private record Continuation(long index, long sequence, Runnable onApplied, Runnable onDeposed) {}
@@ -55,15 +58,15 @@ final class CommitLog {
   private final LongAdder prepares;
   private long lastSequence;
   private long unappliedBytes;
-  private long appendedHorizon;
+  private long appendedWatermark;
   private boolean deposed;
 
   /** Starts a term whose first entry is applied, and takes back the locks of all PREPAREs. */
-  CommitLog(NodeContext context, LockTable locks) {
+  CommitParticipant(NodeContext context, LockTable locks) {
     this.context = context;
     this.state = context.state();
     this.locks = locks;
-    this.appendedHorizon = state.getOutcomes().getHorizon();
+    this.appendedWatermark = state.getOutcomes().getWatermark();
     this.singleShardCommits = context.counters().getCounter("node_single_shard_commits_total");
     this.prepares = context.counters().getCounter("node_prepares_total");
     for (ShardState.Prepared prepared : state.getPrepared()) {
@@ -108,10 +111,11 @@ final class CommitLog {
       TransactionId id,
       List<Integer> participants,
       byte[] output) {
-    String obstacle = findObstacle(transaction, id);
-    if (obstacle != null) {
+    String abortReason = findAbortReason(transaction, id);
+    if (abortReason != null) {
       locks.releaseAll(transaction.owner);
-      call.fail(ClusterError.CONFLICT, "Rolled back: " + obstacle + "; try restarting transaction");
+      call.fail(
+          ClusterError.CONFLICT, "Rolled back: " + abortReason + "; try restarting transaction");
       return;
     }
     Command.WriteSet writeSet = transaction.getWriteSet();
@@ -134,8 +138,8 @@ final class CommitLog {
       transaction.owner.connection = null;
       unresolved.put(id, new Unresolved(transaction.owner, writeSet.writes(), entry.position()));
       prepares.increment();
-      context.loop().schedule(CLOSURE_DELAY_NANOS, this::requestRecentClosure);
-      whenApplied(entry.index(), this::requestRecentClosure, () -> {});
+      context.loop().schedule(CLOSE_DELAY_NANOS, this::requestRecentClosedPosition);
+      whenApplied(entry.index(), this::requestRecentClosedPosition, () -> {});
     }
     replyWithOutcome(call, id);
   }
@@ -144,12 +148,12 @@ final class CommitLog {
    * A commit position is that of the last PREPARE on any shard, and a token read at it would wait a
    * round trip for this shard to close it. A shard that has a recent entry sends nothing.
    */
-  private void requestRecentClosure() {
-    context.log().requestClosure(context.clock().getPosition() - CLOSURE_DELAY_NANOS / 2);
+  private void requestRecentClosedPosition() {
+    context.log().requestClosedPosition(context.clock().getPosition() - CLOSE_DELAY_NANOS / 2);
   }
 
-  private @Nullable String findObstacle(OpenTransaction transaction, TransactionId id) {
-    if (hasRecord(id) || id.position() < appendedHorizon) {
+  private @Nullable String findAbortReason(OpenTransaction transaction, TransactionId id) {
+    if (hasRecord(id) || id.position() < appendedWatermark) {
       return "the commit arrived after recovery had fenced it";
     }
     for (Map.Entry<ByteKey, byte[]> guard : transaction.guards.entrySet()) {
@@ -182,20 +186,22 @@ final class CommitLog {
     locks.releaseAll(transaction.owner());
   }
 
-  void inquire(Call call, Request.Inquire request) {
+  void queryStatus(Call call, Request.GetTransactionStatus request) {
     TransactionId id = request.commitId();
-    if (!hasRecord(id) && !state.getOutcomes().mayBeForgotten(id, request.crossShard())) {
+    if (!hasRecord(id) && !state.getOutcomes().mayBeExpired(id, request.crossShard())) {
       appendRecord(id, new Command.Fence(id));
       context.counters().getCounter("node_fences_total").increment();
     }
     replyWithOutcome(call, id);
   }
 
-  /** Answers with the record of {@code id}, which exists, is appended, or is below the horizon. */
+  /**
+   * Answers with the record of {@code id}, which exists, is appended, or is below the watermark.
+   */
   void replyWithOutcome(Call call, TransactionId id) {
     whenApplied(
         unappliedIndexes.getOrDefault(id, 0L),
-        () -> call.reply(Objects.requireNonNullElse(state.findOutcome(id), Outcome.FORGOTTEN)),
+        () -> call.reply(Objects.requireNonNullElse(state.findOutcome(id), Outcome.EXPIRED)),
         () -> call.reply(new Reply.Unavailable(true)));
   }
 
@@ -204,14 +210,14 @@ final class CommitLog {
    *
    * @param resolvedEverywhere a position at or below which no shard has anything in doubt
    */
-  void raiseHorizon(long resolvedEverywhere) {
+  void raiseWatermark(long resolvedEverywhere) {
     long retentionNanos = context.limits().outcomeRetentionNanos();
-    long horizon = Math.min(resolvedEverywhere, state.getClosedPosition() - retentionNanos);
-    if (horizon > appendedHorizon + retentionNanos / 4
-        && state.getOutcomes().hasOutcomeBelow(horizon)) {
-      appendedHorizon = horizon;
+    long watermark = Math.min(resolvedEverywhere, state.getClosedPosition() - retentionNanos);
+    if (watermark > appendedWatermark + retentionNanos / 4
+        && state.getOutcomes().hasOutcomeBelow(watermark)) {
+      appendedWatermark = watermark;
       context.counters().getCounter("node_outcome_horizons_total").increment();
-      context.log().append(new Command.Horizon(horizon).encode());
+      context.log().append(new Command.Watermark(watermark).encode());
     }
   }
 

@@ -14,8 +14,8 @@ import io.cellgate.simulation.runtime.SimulatedProcess;
 import java.util.HashSet;
 import java.util.Set;
 
-/** One copy of a {@link SimulatedShard}: its machine, its disks and its current process. */
-final class SimulatedCopy {
+/** One replica of a {@link SimulatedShard}: its machine, its disks and its current process. */
+final class SimulatedReplica {
   /** Both the log and the state machine's files. */
   record Backup(SimulatedDisk disk, State storedState) {}
 
@@ -29,14 +29,14 @@ final class SimulatedCopy {
   Counters counters;
   int rebuildCount;
 
-  /** A superset of the positions of all entries that this copy has ever synced. */
+  /** A superset of the positions of all entries that this replica has ever synced. */
   final Set<Long> syncedPositions = new HashSet<>();
 
   private final SimulatedShard shard;
   private final NodeSpec spec;
-  private SimulatedDisk mirror = new SimulatedDisk();
+  private SimulatedDisk rollbackRecord = new SimulatedDisk();
 
-  SimulatedCopy(SimulatedShard shard, NodeSpec spec) {
+  SimulatedReplica(SimulatedShard shard, NodeSpec spec) {
     this.shard = shard;
     this.spec = spec;
     this.clockDrift = shard.random.nextDouble(-0.02, 0.02);
@@ -74,7 +74,7 @@ final class SimulatedCopy {
             shard.network.attach(process),
             clock,
             disk.attach(process, this::recordSyncedPositions),
-            mirror.attach(process, _ -> {}),
+            rollbackRecord.attach(process, _ -> {}),
             counters);
     stateMachine = new ChecksumStateMachine(this, process, clock, shard.invariants);
     try {
@@ -95,7 +95,7 @@ final class SimulatedCopy {
     }
   }
 
-  /** Rebuilds a damaged copy from its peers, as the node's process does. */
+  /** Rebuilds a corrupted replica from its peers, as the node's process does. */
   private void handleException(SimulatedProcess process, RuntimeException exception) {
     if (!(exception instanceof LogCorruptedException) || !shard.corruptionExpected) {
       process.reportException(exception);
@@ -119,14 +119,14 @@ final class SimulatedCopy {
   void powerOff() {
     machine.powerOff();
     disk.losePower(shard.random);
-    mirror = new SimulatedDisk();
+    rollbackRecord = new SimulatedDisk();
   }
 
   Backup createBackup() {
     return new Backup(disk.createBackup(), storedState);
   }
 
-  /** Kills the process and replaces its disk. The mirror stays. */
+  /** Kills the process and replaces its disk. The rollback-detection record stays. */
   void restore(Backup backup) {
     kill();
     disk = backup.disk().createBackup();

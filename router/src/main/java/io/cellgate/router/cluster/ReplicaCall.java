@@ -12,15 +12,17 @@ import io.cellgate.transport.protocol.Request;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** One pinned request to whichever copy of a shard can answer it, with failover and hedging. */
-final class CopyCall {
+/** One pinned request to whichever replica of a shard can answer it, with failover and hedging. */
+final class ReplicaCall {
   /** How long a read may wait for its cut. It outlasts a failover. */
   static final long TIMEOUT_NANOS = SECONDS.toNanos(4);
 
   private static final long MIN_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
   private static final long MAX_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
 
-  /** The limit while a copy holds the request. Thousands of reads may be waiting for a position. */
+  /**
+   * The limit while a replica holds the request. Thousands of reads may be waiting for a position.
+   */
   private static final long MAX_OUTSTANDING_CHECK_INTERVAL_NANOS = SECONDS.toNanos(1);
 
   /** A hedge goes to another site only after this, since the answer costs a round trip anyway. */
@@ -29,39 +31,39 @@ final class CopyCall {
   /** The cut of a batch, its staleness bound and the time at which the batch began. */
   record Target(long position, long maxStalenessNanos, long startNanoTime) {
     Target withoutFreshnessCheck() {
-      return new Target(position, Request.Pin.UNCHECKED, startNanoTime);
+      return new Target(position, Request.ReadOptions.UNCHECKED, startNanoTime);
     }
   }
 
-  /** Receives the final reply and the index of the copy that gave it, or -1. */
+  /** Receives the final reply and the index of the replica that gave it, or -1. */
   @FunctionalInterface
   interface Listener {
-    void onReply(Reply reply, int copyIndex);
+    void onReply(Reply reply, int replicaIndex);
   }
 
   private final ClusterClient client;
   private final int shard;
   private final ShardLinks links;
   private final Target target;
-  private final Function<Request.Pin, Request> createRequest;
+  private final Function<Request.ReadOptions, Request> createRequest;
   private final int excludedMask;
   private @Nullable Listener listener;
   private Listener lateListener = (_, _) -> {};
 
-  /** The copies that were sent the request and have not answered, or that refused it. */
+  /** The replicas that were sent the request and have not answered, or that refused it. */
   private int triedMask;
 
   private int outstandingCount;
-  private int latestCopyIndex;
+  private int latestReplicaIndex;
   private @Nullable Reply refusal;
   private boolean isCutFixed;
 
-  CopyCall(
+  ReplicaCall(
       ClusterClient client,
       int shard,
       Target target,
       int excludedMask,
-      Function<Request.Pin, Request> createRequest,
+      Function<Request.ReadOptions, Request> createRequest,
       Listener listener) {
     this.client = client;
     this.shard = shard;
@@ -75,14 +77,14 @@ final class CopyCall {
   void start() {
     client.getRetryBudget().recordRequest();
     client.getSlowCalls().watch(this);
-    int copyIndex = chooseUntriedCopy();
-    if (copyIndex >= 0) {
-      sendRequest(copyIndex);
+    int replicaIndex = chooseUntriedReplica();
+    if (replicaIndex >= 0) {
+      sendRequest(replicaIndex);
     }
   }
 
   /**
-   * Starts a call whose cut can no longer move. A copy that has just caught up holds only new
+   * Starts a call whose cut can no longer move. A replica that has just caught up holds only new
    * freshness proofs and finds a recent cut too old, so the others are asked too.
    */
   void startAtFixedCut() {
@@ -90,7 +92,9 @@ final class CopyCall {
     start();
   }
 
-  /** Starts a call whose request leaves state on each copy that it reaches, even after the end. */
+  /**
+   * Starts a call whose request leaves state on each replica that it reaches, even after the end.
+   */
   void startWithLateListener(Listener newLateListener) {
     lateListener = newLateListener;
     start();
@@ -100,7 +104,9 @@ final class CopyCall {
     return listener != null;
   }
 
-  /** Sends the request to one more copy if the present one has become a poor choice, or is slow. */
+  /**
+   * Sends the request to one more replica if the present one has become a poor choice, or is slow.
+   */
   void checkProgress() {
     if (!isPending()) {
       return;
@@ -109,11 +115,11 @@ final class CopyCall {
     if (outstandingCount == 0) {
       failOver();
     } else if (elapsedNanos < TIMEOUT_NANOS) {
-      int copyIndex = chooseUntriedCopy();
-      if (copyIndex >= 0
-          && shouldHedge(links.getRank(copyIndex, target.position()), elapsedNanos)) {
+      int replicaIndex = chooseUntriedReplica();
+      if (replicaIndex >= 0
+          && shouldHedge(links.getRank(replicaIndex, target.position()), elapsedNanos)) {
         client.getMetrics().hedges().increment();
-        sendRequest(copyIndex);
+        sendRequest(replicaIndex);
       }
     }
     if (isPending()) {
@@ -131,7 +137,7 @@ final class CopyCall {
   }
 
   private boolean shouldHedge(Rank alternative, long elapsedNanos) {
-    Rank current = links.getRank(latestCopyIndex, target.position());
+    Rank current = links.getRank(latestReplicaIndex, target.position());
     if (!current.isBetterThan(Rank.LAGGING)) {
       return alternative.isBetterThan(current);
     }
@@ -143,46 +149,48 @@ final class CopyCall {
         && client.getRetryBudget().tryWithdrawHedge(elapsedNanos);
   }
 
-  private void sendRequest(int copyIndex) {
-    triedMask |= 1 << copyIndex;
+  private void sendRequest(int replicaIndex) {
+    triedMask |= 1 << replicaIndex;
     outstandingCount++;
-    latestCopyIndex = copyIndex;
-    if (links.getRank(copyIndex, target.position()).isPrimary()) {
+    latestReplicaIndex = replicaIndex;
+    if (links.getRank(replicaIndex, target.position()).isPrimary()) {
       links.chargePrimaryRead();
     }
     // The bound counts from the start of the batch, so that a retry needs no newer proof.
     long elapsedNanos = getElapsedNanos();
     long maxStalenessNanos =
-        target.maxStalenessNanos() == Request.Pin.UNCHECKED
-            ? Request.Pin.UNCHECKED
+        target.maxStalenessNanos() == Request.ReadOptions.UNCHECKED
+            ? Request.ReadOptions.UNCHECKED
             : target.maxStalenessNanos() + elapsedNanos;
-    Request.Pin pin =
-        new Request.Pin(
+    Request.ReadOptions options =
+        new Request.ReadOptions(
             target.position(), maxStalenessNanos, Math.max(0, TIMEOUT_NANOS - elapsedNanos));
-    links.getLink(copyIndex).call(createRequest.apply(pin), reply -> onReply(reply, copyIndex));
+    links
+        .getLink(replicaIndex)
+        .call(createRequest.apply(options), reply -> onReply(reply, replicaIndex));
   }
 
-  private void onReply(Reply reply, int copyIndex) {
+  private void onReply(Reply reply, int replicaIndex) {
     outstandingCount--;
     if (!isPending()) {
-      lateListener.onReply(reply, copyIndex);
+      lateListener.onReply(reply, replicaIndex);
       return;
     }
     if (reply instanceof Reply.Unavailable) {
-      triedMask &= ~(1 << copyIndex);
+      triedMask &= ~(1 << replicaIndex);
     } else if (reply instanceof Reply.Failed failed
         && (failed.error().hasCode(ClusterError.NOT_FRESH)
             || failed.error().hasCode(ClusterError.OVERLOADED))) {
       refusal = failed;
       if (failed.error().hasCode(ClusterError.OVERLOADED) && client.isRecovering()) {
-        // The copy's backlog is expected to drain, so the next check may ask it again.
-        triedMask &= ~(1 << copyIndex);
+        // The replica's backlog is expected to drain, so the next check may ask it again.
+        triedMask &= ~(1 << replicaIndex);
         return;
       }
     } else if (isCutFixed && reply instanceof Reply.TooOld) {
       refusal = reply;
     } else {
-      finishCall(reply, copyIndex);
+      finishCall(reply, replicaIndex);
       return;
     }
     if (outstandingCount == 0) {
@@ -190,21 +198,23 @@ final class CopyCall {
     }
   }
 
-  /** With no request outstanding: tries another copy, gives up, or leaves it to the next check. */
+  /**
+   * With no request outstanding: tries another replica, gives up, or leaves it to the next check.
+   */
   private void failOver() {
-    int copyIndex = chooseUntriedCopy();
+    int replicaIndex = chooseUntriedReplica();
     boolean overloaded =
         refusal instanceof Reply.Failed(DatabaseException error)
             && error.hasCode(ClusterError.OVERLOADED);
     if (getElapsedNanos() >= TIMEOUT_NANOS
-        || (copyIndex < 0 && (refusal != null || client.isUnreadable(shard)))) {
+        || (replicaIndex < 0 && (refusal != null || client.isUnreadable(shard)))) {
       refuseCall();
-    } else if (copyIndex >= 0) {
+    } else if (replicaIndex >= 0) {
       if (!overloaded
           || client.isRecovering()
-          || (links.getRank(copyIndex, target.position()).isBetterThan(Rank.LAGGING)
+          || (links.getRank(replicaIndex, target.position()).isBetterThan(Rank.LAGGING)
               && client.getRetryBudget().tryWithdraw())) {
-        sendRequest(copyIndex);
+        sendRequest(replicaIndex);
       } else {
         refuseCall();
       }
@@ -217,19 +227,19 @@ final class CopyCall {
             ? refusal
             : new Reply.Failed(
                 ClusterError.NOT_FRESH,
-                "Refused: no reachable copy of shard " + shard + " is fresh enough"),
+                "Refused: no reachable replica of shard " + shard + " is fresh enough"),
         -1);
   }
 
-  private void finishCall(Reply reply, int copyIndex) {
+  private void finishCall(Reply reply, int replicaIndex) {
     Listener finished = requireNonNull(listener);
     listener = null;
 
-    finished.onReply(reply, copyIndex);
+    finished.onReply(reply, replicaIndex);
   }
 
-  private int chooseUntriedCopy() {
-    return links.chooseCopy(target.position(), triedMask | excludedMask);
+  private int chooseUntriedReplica() {
+    return links.chooseReplica(target.position(), triedMask | excludedMask);
   }
 
   private long getElapsedNanos() {

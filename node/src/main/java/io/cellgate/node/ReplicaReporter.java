@@ -7,32 +7,34 @@ import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.node.service.NodeContext;
 import io.cellgate.node.state.ShardState;
 import io.cellgate.transport.Connection;
-import io.cellgate.transport.protocol.CopyReport;
+import io.cellgate.transport.protocol.ReplicaReport;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Sends this copy's progress to the trackers that subscribe, and hears the cluster's from them. */
-final class CopyReporter {
+/**
+ * Sends this replica's progress to the trackers that subscribe, and hears the cluster's from them.
+ */
+final class ReplicaReporter {
   private static final long MIN_INTERVAL_NANOS = MILLISECONDS.toNanos(25);
 
-  /** Above the minimum by one batch interval, so that a busy copy reports without a timer. */
+  /** Above the minimum by one batch interval, so that a busy replica reports without a timer. */
   private static final long MAX_DELAY_NANOS = MILLISECONDS.toNanos(45);
 
-  /** Without progress, a report is repeated after this long to show that the copy is running. */
-  private static final long SILENCE_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
+  /** Without progress, a report is repeated after this long to show that the replica is running. */
+  private static final long LIVENESS_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
 
   private final NodeContext context;
   private final BooleanSupplier isReadable;
   private final List<Connection> trackers = new ArrayList<>();
   private long lastReportNanoTime;
-  private CopyReport lastReport = CopyReport.DOWN;
+  private ReplicaReport lastReport = ReplicaReport.DOWN;
   private @Nullable Cancellable delayedReport;
   private long resolvedEverywhere;
 
-  CopyReporter(NodeContext context, BooleanSupplier isReadable) {
+  ReplicaReporter(NodeContext context, BooleanSupplier isReadable) {
     this.context = context;
     this.isReadable = isReadable;
     this.lastReportNanoTime = context.loop().nanoTime();
@@ -69,8 +71,8 @@ final class CopyReporter {
     }
   }
 
-  void reportIfSilent() {
-    if (context.loop().nanoTime() - lastReportNanoTime >= SILENCE_INTERVAL_NANOS) {
+  void reportIfUnresponsive() {
+    if (context.loop().nanoTime() - lastReportNanoTime >= LIVENESS_INTERVAL_NANOS) {
       sendReport(true);
     }
   }
@@ -82,8 +84,8 @@ final class CopyReporter {
       delayedReport = null;
     }
     ShardState state = context.state();
-    CopyReport report =
-        new CopyReport(
+    ReplicaReport report =
+        new ReplicaReport(
             isReadable.getAsBoolean(),
             context.log().getTerm(),
             context.log().getPrimaryIndex(),

@@ -4,25 +4,25 @@ import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 
 /**
- * What a copy tells the trackers of its site. It only steers routing: nodes verify every read.
+ * What a replica tells the trackers of its site. It only steers routing: nodes verify every read.
  *
- * @param readable whether the copy is verified and recently proved its freshness
- * @param primaryIndex the primary of {@code term} as an index into the shard's copies, or -1
+ * @param readable whether the replica is verified and recently proved its freshness
+ * @param primaryIndex the primary of {@code term} as an index into the shard's replicas, or -1
  * @param closedPosition every entry at or below it is applied
  * @param resolvedPosition at most {@code closedPosition}, and below every in-doubt PREPARE
  */
-public record CopyReport(
+public record ReplicaReport(
     boolean readable, long term, int primaryIndex, long closedPosition, long resolvedPosition) {
-  /** Stands for a copy whose connection closed. */
-  public static final CopyReport DOWN = new CopyReport(false, -1, -1, 0, 0);
+  /** Stands for a replica whose connection closed. */
+  public static final ReplicaReport DOWN = new ReplicaReport(false, -1, -1, 0, 0);
 
   public void writeTo(ByteWriter writer) {
     writer.writeBoolean(readable).writeVarLong(term + 1).writeVarInt(primaryIndex + 1);
     writer.writeLong(closedPosition).writeLong(resolvedPosition);
   }
 
-  public static CopyReport readFrom(ByteReader reader) {
-    return new CopyReport(
+  public static ReplicaReport readFrom(ByteReader reader) {
+    return new ReplicaReport(
         reader.readBoolean(),
         reader.readVarLong() - 1,
         reader.readVarInt() - 1,

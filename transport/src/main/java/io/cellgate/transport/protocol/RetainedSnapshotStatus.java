@@ -4,12 +4,12 @@ import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 
 /**
- * One frozen cut on one copy.
+ * One retained snapshot on one replica.
  *
- * @param durable whether it survives a restart of the copy
+ * @param durable whether it survives a restart of the replica
  * @param retainedBytes the disk space that releasing it would return, as last measured
  */
-public record FrozenCutStatus(
+public record RetainedSnapshotStatus(
     long id,
     long position,
     String owner,
@@ -21,8 +21,8 @@ public record FrozenCutStatus(
     writer.writeVarLong(remainingLeaseNanos).writeVarLong(retainedBytes);
   }
 
-  static FrozenCutStatus readFrom(ByteReader reader) {
-    return new FrozenCutStatus(
+  static RetainedSnapshotStatus readFrom(ByteReader reader) {
+    return new RetainedSnapshotStatus(
         reader.readLong(),
         reader.readLong(),
         reader.readString(),

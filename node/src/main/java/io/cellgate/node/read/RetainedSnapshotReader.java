@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Reads at one cut, and suspends on a key that is in doubt at or below it. A PREPARE that is known
  * to be committed is read in place. It holds its locks, so no version of its keys is newer.
  */
-final class CutReader implements KeyValueReader {
+final class RetainedSnapshotReader implements KeyValueReader {
   /** Enough for a table guard, a unique index entry and a few rows. */
   private static final int MAX_RECORDED_KEYS = 6;
 
@@ -26,7 +26,7 @@ final class CutReader implements KeyValueReader {
   private final int[] keyHashes = new int[MAX_RECORDED_KEYS];
   private int keyCount;
 
-  CutReader(ShardState state, long position) {
+  RetainedSnapshotReader(ShardState state, long position) {
     this.state = state;
     this.position = position;
   }

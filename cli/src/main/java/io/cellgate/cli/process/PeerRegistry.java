@@ -15,7 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * The current address of every process: the topology file's, unless the operator has announced a
  * later generation. Announcements are stored, so a restart with an old file does not undo them.
  */
-final class AddressBook {
+final class PeerRegistry {
   private static final int FORMAT_VERSION = 1;
 
   private record Replacements(int version, List<Peer> peers) {}
@@ -23,7 +23,7 @@ final class AddressBook {
   private final Map<String, Peer> peers = new ConcurrentHashMap<>();
   private final Path file;
 
-  AddressBook(ClusterConfig config, DataDirectory directory) {
+  PeerRegistry(ClusterConfig config, DataDirectory directory) {
     file = directory.getPath().resolve("addresses.json");
     peers.putAll(config.getPeers());
     Replacements stored = Json.readFile(file, Replacements.class);

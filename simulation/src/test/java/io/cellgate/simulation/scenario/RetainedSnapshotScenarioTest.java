@@ -7,26 +7,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.simulation.cluster.SimulatedNode;
 import io.cellgate.simulation.workload.ListProgram;
-import io.cellgate.transport.protocol.FreezeTerms;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
+import io.cellgate.transport.protocol.RetentionOptions;
 import org.junit.jupiter.api.Test;
 
-/** Durable frozen cuts, asked for directly as an export does. */
-class FrozenCutScenarioTest extends Scenario {
-  private static final long FROZEN_ID = 7;
+/** Durable retained snapshots, asked for directly as an export does. */
+class RetainedSnapshotScenarioTest extends Scenario {
+  private static final long SNAPSHOT_ID = 7;
   private static final long LEASE_MILLIS = 60_000;
   private static final Request SCAN =
-      new Request.ScanFrozen(FROZEN_ID, true, ListProgram.createFullScan(0, Integer.MAX_VALUE));
+      new Request.ScanSnapshot(SNAPSHOT_ID, true, ListProgram.createFullScan(0, Integer.MAX_VALUE));
 
-  private final SimulatedNode replica = getCopy(0, 4);
+  private final SimulatedNode replica = getReplica(0, 4);
 
   @Test
   void durableCutSurvivesWritesAndAPowerLossUntilItsLeaseExpires() {
     long position = run("a", planWrite(X, Y)).getPosition();
     run("a", planWrite(X, Y));
-    byte[] expected = getOutput(readDirectly(replica, position, Request.Pin.UNCHECKED));
-    assertThat(freezeCut(replica, position)).isInstanceOf(Reply.Reached.class);
+    byte[] expected = getOutput(readDirectly(replica, position, Request.ReadOptions.UNCHECKED));
+    assertThat(retainSnapshot(replica, position)).isInstanceOf(Reply.Reached.class);
 
     replica.losePower();
     replica.start();
@@ -44,23 +44,23 @@ class FrozenCutScenarioTest extends Scenario {
     replica.getData().engine().setFull(true);
     addFault(() -> replica.getData().engine().setFull(false));
 
-    assertRefused(freezeCut(replica, position), "its disk is full");
-    assertThat(readDirectly(replica, position, Request.Pin.UNCHECKED))
+    assertRefused(retainSnapshot(replica, position), "its disk is full");
+    assertThat(readDirectly(replica, position, Request.ReadOptions.UNCHECKED))
         .isInstanceOf(Reply.Rows.class);
   }
 
   @Test
   void primaryServesNoExport() {
-    SimulatedNode primary = getCopy(0, 0);
-    assertThat(freezeCut(primary, run("a", planWrite(X)).getPosition()))
+    SimulatedNode primary = getReplica(0, 0);
+    assertThat(retainSnapshot(primary, run("a", planWrite(X)).getPosition()))
         .isInstanceOf(Reply.Reached.class);
 
     assertRefused(callDirectly(primary, SCAN), "is a primary");
   }
 
   @Test
-  void exportYieldsWhileTheCopyIsBehind() {
-    freezeCut(replica, run("a", planWrite(X)).getPosition());
+  void exportIsDeferredWhileTheReplicaIsBehind() {
+    retainSnapshot(replica, run("a", planWrite(X)).getPosition());
     delayApply(replica, 20);
     runForMillis(2000);
 
@@ -70,12 +70,12 @@ class FrozenCutScenarioTest extends Scenario {
     assertThat(callDirectly(replica, SCAN)).isInstanceOf(Reply.Rows.class);
   }
 
-  private Reply freezeCut(SimulatedNode copy, long position) {
+  private Reply retainSnapshot(SimulatedNode replica, long position) {
     return callDirectly(
-        copy,
-        new Request.Freeze(
-            new Request.Pin(position, Cluster.MAX_STALENESS_NANOS, SECONDS.toNanos(1)),
-            new FreezeTerms(FROZEN_ID, "test", MILLISECONDS.toNanos(LEASE_MILLIS), 1),
+        replica,
+        new Request.RetainSnapshot(
+            new Request.ReadOptions(position, Cluster.MAX_STALENESS_NANOS, SECONDS.toNanos(1)),
+            new RetentionOptions(SNAPSHOT_ID, "test", MILLISECONDS.toNanos(LEASE_MILLIS), 1),
             true));
   }
 

@@ -23,10 +23,10 @@ import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
-/** Copy 0 of five, in term 0. A test supplies its messages, its time and its fsyncs. */
-final class ScriptedCopy implements ConsensusHost, ReplicatedLog.Listener, EventLoop {
+/** Replica 0 of five, in term 0. A test supplies its messages, its time and its fsyncs. */
+final class ScriptedReplica implements ConsensusHost, ReplicatedLog.Listener, EventLoop {
   final EntryLog log;
-  final LocalCopy copy;
+  final LocalReplica replica;
   final Consensus consensus;
   final List<Long> provenIndexes = new ArrayList<>();
   private final List<RaftMessage> sent = new ArrayList<>();
@@ -34,18 +34,18 @@ final class ScriptedCopy implements ConsensusHost, ReplicatedLog.Listener, Event
   private final RandomGenerator random = new SplittableRandom(1);
   private long now;
 
-  ScriptedCopy(Path directory, boolean verified) throws IOException {
+  ScriptedReplica(Path directory, boolean verified) throws IOException {
     ReplicationOptions options = ReplicationOptions.DEFAULT;
     SegmentedLog segments =
         new SegmentedLog(new FileSystemDisk(directory), new LogIdentity(1, 0), 4096, 1);
     log = new EntryLog(segments, options, EntryId.NONE, /* createCluster= */ true);
     writer = new LogWriter(this, log, segments, new Counters(), () -> {});
     PositionClock clock = new PositionClock(() -> 0, 0);
-    copy = new LocalCopy(List.of("0", "1", "2", "3", "4"), 0, log, clock, this, this);
+    replica = new LocalReplica(List.of("0", "1", "2", "3", "4"), 0, log, clock, this, this);
     if (verified) {
-      copy.markVerified();
+      replica.markVerified();
     }
-    consensus = new Consensus(copy, options, new Counters());
+    consensus = new Consensus(replica, options, new Counters());
   }
 
   void receive(int sender, RaftMessage message) {
@@ -101,7 +101,7 @@ final class ScriptedCopy implements ConsensusHost, ReplicatedLog.Listener, Event
   }
 
   @Override
-  public boolean isOnlyCopyInSite() {
+  public boolean isOnlyReplicaInSite() {
     return false;
   }
 

@@ -9,12 +9,12 @@ import org.jspecify.annotations.Nullable;
  * The commit rule, for routers and for recovering participants alike: a transaction is committed if
  * and only if every participant's PREPARE is, at the highest of their positions.
  */
-public final class CommitTally {
+public final class PrepareVotes {
   private final Set<Integer> undecidedShards;
   private long highestPreparePosition;
   private Reply.@Nullable Outcome decision;
 
-  public CommitTally(List<Integer> participants) {
+  public PrepareVotes(List<Integer> participants) {
     undecidedShards = new TreeSet<>(participants);
   }
 
@@ -33,7 +33,7 @@ public final class CommitTally {
     }
   }
 
-  /** Returns COMMITTED, ABORTED or FORGOTTEN, or null while an answer is missing. */
+  /** Returns COMMITTED, ABORTED or EXPIRED, or null while an answer is missing. */
   public Reply.@Nullable Outcome getDecision() {
     return decision;
   }

@@ -3,7 +3,7 @@ package io.cellgate.replication.consensus;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.position.PositionClock;
-import io.cellgate.replication.Closure;
+import io.cellgate.replication.ClosedPosition;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.replication.ReplicatedLog;
@@ -12,12 +12,12 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 
-/** The state of this copy that outlasts roles: its log, commit point, proofs and standing. */
-public final class LocalCopy {
+/** The state of this replica that outlasts roles: its log, commit point, proofs and standing. */
+public final class LocalReplica {
   private static final int MAX_PENDING_PROOFS = 1024;
   private static final long MAX_ELIGIBLE_APPLY_LAG_NANOS = SECONDS.toNanos(2);
 
-  final List<String> copyIds;
+  final List<String> replicaIds;
   final int index;
   final long incarnation;
   final EntryLog log;
@@ -35,53 +35,53 @@ public final class LocalCopy {
   /** The first committed entry known to have been created after this process started. */
   private long verifyingIndex = Long.MAX_VALUE;
 
-  private Standing standing;
+  private RecoveryState recoveryState;
   private EntryId committed = EntryId.NONE;
-  private Closure closure = Closure.NONE;
+  private ClosedPosition closed = ClosedPosition.NONE;
   private long announcedIndex;
   private long appliedPosition;
   private long pulledIndex;
   private boolean draining;
 
-  /** Creates the copy {@code index} of {@code copyIds}, which are in order of preference. */
-  public LocalCopy(
-      List<String> copyIds,
+  /** Creates the replica {@code index} of {@code replicaIds}, which are in order of preference. */
+  public LocalReplica(
+      List<String> replicaIds,
       int index,
       EntryLog log,
       PositionClock clock,
       ConsensusHost host,
       ReplicatedLog.Listener listener) {
-    this.copyIds = copyIds;
+    this.replicaIds = replicaIds;
     this.index = index;
     this.incarnation = host.getRandom().nextLong();
     this.log = log;
     this.clock = clock;
     this.host = host;
     this.listener = listener;
-    this.standing = log.isInitialized() ? Standing.UNVERIFIED : Standing.EMPTY;
+    this.recoveryState = log.isInitialized() ? RecoveryState.UNVERIFIED : RecoveryState.EMPTY;
     clock.observe(log.getLast().position());
   }
 
-  int getCopyCount() {
-    return copyIds.size();
+  int getReplicaCount() {
+    return replicaIds.size();
   }
 
-  Standing getStanding() {
-    return standing;
+  RecoveryState getRecoveryState() {
+    return recoveryState;
   }
 
   public boolean isVerified() {
-    return standing == Standing.VERIFIED;
+    return recoveryState == RecoveryState.VERIFIED;
   }
 
   public void markVerified() {
-    standing = Standing.VERIFIED;
+    recoveryState = RecoveryState.VERIFIED;
     log.markInitialized();
   }
 
   public void acceptDataLoss() {
     if (!isVerified()) {
-      standing = Standing.LOSS_ACCEPTED;
+      recoveryState = RecoveryState.LOSS_ACCEPTED;
     }
   }
 
@@ -93,7 +93,9 @@ public final class LocalCopy {
     this.draining = draining;
   }
 
-  /** Returns whether this copy is willing to be primary, and could serve soon after an election. */
+  /**
+   * Returns whether this replica is willing to be primary, and could serve soon after an election.
+   */
   boolean isEligible() {
     return !draining && committed.position() - appliedPosition <= MAX_ELIGIBLE_APPLY_LAG_NANOS;
   }
@@ -102,14 +104,14 @@ public final class LocalCopy {
     return committed;
   }
 
-  public Closure getClosure() {
-    return closure;
+  public ClosedPosition getClosedPosition() {
+    return closed;
   }
 
-  /** Adopts the current primary's {@code offered} closure, if its entry is committed. */
-  void offerClosure(Closure offered) {
-    if (offered.index() <= committed.index() && offered.position() > closure.position()) {
-      closure = offered;
+  /** Adopts the current primary's {@code offered} closed position, if its entry is committed. */
+  void offerClosedPosition(ClosedPosition offered) {
+    if (offered.index() <= committed.index() && offered.position() > closed.position()) {
+      closed = offered;
       listener.onCommit();
     }
   }

@@ -1,0 +1,156 @@
+package io.cellgate.router.cluster;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.core.shard.ShardRequest;
+import io.cellgate.transport.protocol.Reply;
+import io.cellgate.transport.protocol.Request;
+import io.cellgate.transport.protocol.RetentionOptions;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * A router's handle on one cut that replicas keep readable for it, under a lease that it renews.
+ */
+final class SnapshotLease {
+  private static final long LEASE_NANOS = SECONDS.toNanos(30);
+
+  private final ClusterClient client;
+  private final long id;
+  private final Map<Integer, List<Integer>> replicaIndexesByShard = new TreeMap<>();
+  private Cancellable renewal;
+  private boolean released;
+
+  SnapshotLease(ClusterClient client) {
+    this.client = client;
+    this.id = client.getLoop().getRandom().nextLong();
+    this.renewal = client.getLoop().schedule(LEASE_NANOS / 6, this::renewLeases);
+  }
+
+  /** Retains {@code shard} on one replica, and then, if it can, on one in another site. */
+  void retain(int shard, ReplicaCall.Target target, Consumer<Reply> callback) {
+    retainOnReplica(
+        shard,
+        target,
+        -1,
+        (reply, replicaIndex) -> {
+          if (reply instanceof Reply.Reached && !released) {
+            retainOnReplica(shard, target.withoutFreshnessCheck(), replicaIndex, (_, _) -> {});
+          }
+          callback.accept(reply);
+        });
+  }
+
+  boolean hasShard(int shard) {
+    return replicaIndexesByShard.containsKey(shard);
+  }
+
+  void read(ShardRequest request, ReplicaCall.Listener callback) {
+    read(
+        request, List.copyOf(requireNonNull(replicaIndexesByShard.get(request.shard()))), callback);
+  }
+
+  void release() {
+    released = true;
+    renewal.cancel();
+    sendLeases(0);
+    replicaIndexesByShard.clear();
+  }
+
+  private void retainOnReplica(
+      int shard, ReplicaCall.Target target, int otherReplicaIndex, ReplicaCall.Listener listener) {
+    int excludedMask = client.getLinks(shard).getPrimaryAndSiteMask(otherReplicaIndex);
+    new ReplicaCall(
+            client,
+            shard,
+            target,
+            excludedMask,
+            options ->
+                new Request.RetainSnapshot(
+                    options,
+                    new RetentionOptions(
+                        id,
+                        "SQL snapshot in site " + client.getMonitor().getSite(),
+                        LEASE_NANOS,
+                        RetentionOptions.DEFAULT_DISK_BUDGET_BYTES),
+                    false),
+            (reply, replicaIndex) -> {
+              recordHolder(shard, reply, replicaIndex);
+              listener.onReply(reply, replicaIndex);
+            })
+        .startWithLateListener((reply, replicaIndex) -> recordHolder(shard, reply, replicaIndex));
+  }
+
+  /** The loser of a hedged request holds the cut too, and must get its release. */
+  private void recordHolder(int shard, Reply reply, int replicaIndex) {
+    if (reply instanceof Reply.Reached) {
+      List<Integer> replicaIndexes =
+          replicaIndexesByShard.computeIfAbsent(shard, _ -> new ArrayList<>());
+      if (!replicaIndexes.contains(replicaIndex)) {
+        replicaIndexes.add(replicaIndex);
+      }
+      if (released) {
+        release();
+      }
+    }
+  }
+
+  private void read(
+      ShardRequest request, List<Integer> replicaIndexes, ReplicaCall.Listener callback) {
+    int shard = request.shard();
+    if (replicaIndexes.isEmpty()) {
+      callback.onReply(
+          new Reply.Failed(
+              ClusterError.SNAPSHOT_UNAVAILABLE,
+              "The replicas that retained the snapshot of shard "
+                  + shard
+                  + " are unreachable or have released it"),
+          -1);
+      return;
+    }
+    Integer replicaIndex = replicaIndexes.getFirst();
+    client
+        .getLinks(shard)
+        .getLink(replicaIndex)
+        .call(
+            new Request.ReadSnapshot(id, request),
+            reply -> {
+              if (reply instanceof Reply.Unavailable
+                  || (reply instanceof Reply.Failed(DatabaseException error)
+                      && error.hasCode(ClusterError.SNAPSHOT_UNAVAILABLE))) {
+                // Later pages start with the other replica.
+                replicaIndexesByShard.computeIfPresent(
+                    shard,
+                    (_, indexes) -> {
+                      indexes.sort(Comparator.comparing(replicaIndex::equals));
+                      return indexes;
+                    });
+                read(request, replicaIndexes.subList(1, replicaIndexes.size()), callback);
+              } else {
+                callback.onReply(reply, replicaIndex);
+              }
+            });
+  }
+
+  private void renewLeases() {
+    sendLeases(LEASE_NANOS);
+    renewal = client.getLoop().schedule(LEASE_NANOS / 6, this::renewLeases);
+  }
+
+  private void sendLeases(long leaseNanos) {
+    replicaIndexesByShard.forEach((shard, replicaIndexes) ->
+        replicaIndexes.forEach(replicaIndex ->
+            client
+                .getLinks(shard)
+                .getLink(replicaIndex)
+                .send(new Request.RenewSnapshot(id, leaseNanos, false))));
+  }
+}
