@@ -15,6 +15,7 @@
     <module>mysql</module>
     <module>node</module>
     <module>router</module>
+    <module>server</module>
     <module>export</module>
     <module>simulation</module>
     <module>workload</module>

@@ -11,13 +11,15 @@
   <dependencies>
     <dependency>
       <groupId>io.cellgate</groupId>
-      <artifactId>cellgate-node</artifactId>
+      <artifactId>cellgate-server</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>io.cellgate</groupId>
-      <artifactId>cellgate-router</artifactId>
+      <artifactId>cellgate-server</artifactId>
       <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>io.cellgate</groupId>
@@ -33,19 +35,6 @@
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
       <version>4.7.7</version>
-    </dependency>
-    <dependency>
-      <groupId>com.fasterxml.jackson.core</groupId>
-      <artifactId>jackson-databind</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-codec-http</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.bouncycastle</groupId>
-      <artifactId>bcpkix-jdk18on</artifactId>
-      <version>1.87</version>
     </dependency>
     <dependency>
       <groupId>org.seleniumhq.selenium</groupId>

@@ -1,7 +1,8 @@
 package io.cellgate.cli;
 
-import io.cellgate.cli.config.ClusterConfig;
-import io.cellgate.cli.config.TopologyFile;
+import io.cellgate.server.CommandException;
+import io.cellgate.server.config.ClusterConfig;
+import io.cellgate.server.config.TopologyFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;

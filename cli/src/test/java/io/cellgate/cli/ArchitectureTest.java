@@ -23,6 +23,7 @@ class ArchitectureTest {
           "workload",
           "simulation",
           "export",
+          "server",
           "router",
           "node",
           "mysql",
@@ -41,7 +42,10 @@ class ArchitectureTest {
       resideInAnyPackage(
               "io.cellgate.replication..",
               "io.cellgate.node..",
+              "io.cellgate.router.cache..",
               "io.cellgate.router.cluster..",
+              "io.cellgate.router.commit..",
+              "io.cellgate.router.routing..",
               "io.cellgate.transport.protocol..")
           .and(DescribedPredicate.not(JavaClass.Predicates.belongToAnyOf(FileSystemDisk.class)));
 

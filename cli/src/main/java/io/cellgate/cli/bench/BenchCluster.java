@@ -1,9 +1,9 @@
 package io.cellgate.cli.bench;
 
-import io.cellgate.cli.admin.ClusterStatus;
-import io.cellgate.cli.admin.ProcessStatus;
-import io.cellgate.cli.config.ClusterConfig;
-import io.cellgate.cli.config.Secrets;
+import io.cellgate.server.admin.ClusterStatus;
+import io.cellgate.server.admin.ProcessStatus;
+import io.cellgate.server.config.ClusterConfig;
+import io.cellgate.server.config.Secrets;
 import io.cellgate.workload.bench.Benchmark;
 import io.cellgate.workload.client.ConnectionFactory;
 import io.cellgate.workload.client.JdbcDriver;

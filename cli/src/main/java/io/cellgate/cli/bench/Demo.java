@@ -1,9 +1,9 @@
 package io.cellgate.cli.bench;
 
-import io.cellgate.cli.CommandException;
-import io.cellgate.cli.admin.ClusterAdmin;
-import io.cellgate.cli.admin.ClusterStatus;
-import io.cellgate.cli.config.ClusterConfig;
+import io.cellgate.server.CommandException;
+import io.cellgate.server.admin.ClusterAdmin;
+import io.cellgate.server.admin.ClusterStatus;
+import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.workload.bench.Benchmark;
 import io.cellgate.workload.bench.BenchmarkOptions;
 import io.cellgate.workload.bench.RunControl;

@@ -2,11 +2,11 @@ package io.cellgate.cli.bench;
 
 import static java.util.Objects.requireNonNull;
 
-import io.cellgate.cli.CommandException;
-import io.cellgate.cli.admin.CsvExports;
-import io.cellgate.cli.config.ClusterConfig;
+import io.cellgate.cli.export.CsvExports;
 import io.cellgate.export.ExportDefinition;
 import io.cellgate.export.ExportOptions;
+import io.cellgate.server.CommandException;
+import io.cellgate.server.config.ClusterConfig;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

@@ -1,13 +1,13 @@
 package io.cellgate.cli.command;
 
 import io.cellgate.cli.ClusterLocator;
-import io.cellgate.cli.CommandException;
-import io.cellgate.cli.admin.ClusterAdmin;
 import io.cellgate.cli.bench.BenchCluster;
 import io.cellgate.cli.bench.scenario.ScenarioOptions;
 import io.cellgate.cli.bench.scenario.ScenarioRun;
-import io.cellgate.cli.config.ClusterConfig;
 import io.cellgate.cli.local.ShutdownGuard;
+import io.cellgate.server.CommandException;
+import io.cellgate.server.admin.ClusterAdmin;
+import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.workload.bench.Benchmark;
 import io.cellgate.workload.bench.BenchmarkOptions;
 import io.cellgate.workload.bench.RateFileScenario;

@@ -3,7 +3,7 @@ package io.cellgate.cli.command;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
-import io.cellgate.cli.CommandException;
+import io.cellgate.server.CommandException;
 import io.cellgate.workload.report.BenchmarkResult;
 import io.cellgate.workload.report.JsonReport;
 import java.io.IOException;

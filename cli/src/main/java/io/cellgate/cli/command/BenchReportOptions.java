@@ -1,6 +1,6 @@
 package io.cellgate.cli.command;
 
-import io.cellgate.cli.CommandException;
+import io.cellgate.server.CommandException;
 import io.cellgate.workload.report.BenchmarkResult;
 import io.cellgate.workload.report.JsonReport;
 import io.cellgate.workload.report.ScenarioReport;

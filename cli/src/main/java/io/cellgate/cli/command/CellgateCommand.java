@@ -1,7 +1,7 @@
 package io.cellgate.cli.command;
 
-import io.cellgate.cli.CommandException;
-import io.cellgate.cli.config.Durations;
+import io.cellgate.server.CommandException;
+import io.cellgate.server.config.Durations;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;

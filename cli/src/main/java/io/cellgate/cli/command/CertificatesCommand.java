@@ -1,7 +1,7 @@
 package io.cellgate.cli.command;
 
-import io.cellgate.cli.config.CertificateIssuer;
-import io.cellgate.cli.config.ClusterConfig;
+import io.cellgate.server.config.CertificateIssuer;
+import io.cellgate.server.config.ClusterConfig;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.cellgate.cli.command;
 
 import io.cellgate.cli.ClusterLocator;
-import io.cellgate.cli.config.ClusterConfig;
+import io.cellgate.server.config.ClusterConfig;
 import java.io.PrintWriter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;

@@ -1,10 +1,10 @@
 package io.cellgate.cli.command;
 
-import io.cellgate.cli.CommandException;
-import io.cellgate.cli.admin.ClusterExports;
-import io.cellgate.cli.config.ClusterConfig;
+import io.cellgate.cli.export.ClusterExports;
 import io.cellgate.core.topology.NodeSpec;
 import io.cellgate.export.cut.NodeClient;
+import io.cellgate.server.CommandException;
+import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.RetainedSnapshotStatus;
 import java.io.PrintWriter;

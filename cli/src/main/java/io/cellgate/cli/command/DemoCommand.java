@@ -1,13 +1,13 @@
 package io.cellgate.cli.command;
 
-import io.cellgate.cli.CommandException;
-import io.cellgate.cli.admin.ClusterAdmin;
 import io.cellgate.cli.bench.Demo;
-import io.cellgate.cli.config.ClusterConfig;
-import io.cellgate.cli.config.DurableFiles;
 import io.cellgate.cli.local.LocalCluster;
 import io.cellgate.cli.local.ProcessLauncher;
 import io.cellgate.cli.local.ShutdownGuard;
+import io.cellgate.server.CommandException;
+import io.cellgate.server.admin.ClusterAdmin;
+import io.cellgate.server.config.ClusterConfig;
+import io.cellgate.server.config.DurableFiles;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;

@@ -1,7 +1,7 @@
 package io.cellgate.cli.command;
 
 import io.cellgate.cli.bench.BenchCluster;
-import io.cellgate.cli.config.ClusterConfig;
+import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.workload.client.JdbcDriver;
 import io.cellgate.workload.client.Target;
 import java.util.Map;

@@ -1,10 +1,10 @@
 package io.cellgate.cli.command;
 
-import io.cellgate.cli.CommandException;
-import io.cellgate.cli.admin.ClusterExports;
-import io.cellgate.cli.config.ClusterConfig;
+import io.cellgate.cli.export.ClusterExports;
 import io.cellgate.export.ExportOptions;
 import io.cellgate.export.Manifest;
+import io.cellgate.server.CommandException;
+import io.cellgate.server.config.ClusterConfig;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;

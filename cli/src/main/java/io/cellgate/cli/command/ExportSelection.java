@@ -1,8 +1,8 @@
 package io.cellgate.cli.command;
 
-import io.cellgate.cli.CommandException;
 import io.cellgate.export.ExportDefinition;
 import io.cellgate.export.format.FileFormat;
+import io.cellgate.server.CommandException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

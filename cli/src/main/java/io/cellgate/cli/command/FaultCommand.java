@@ -1,8 +1,8 @@
 package io.cellgate.cli.command;
 
-import io.cellgate.cli.admin.ClusterAdmin;
-import io.cellgate.cli.config.ClusterConfig;
-import io.cellgate.cli.config.Durations;
+import io.cellgate.server.admin.ClusterAdmin;
+import io.cellgate.server.config.ClusterConfig;
+import io.cellgate.server.config.Durations;
 import java.io.PrintWriter;
 import java.time.Duration;
 import picocli.CommandLine.Command;

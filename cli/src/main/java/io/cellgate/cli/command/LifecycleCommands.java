@@ -1,8 +1,8 @@
 package io.cellgate.cli.command;
 
-import io.cellgate.cli.config.ClusterConfig;
 import io.cellgate.cli.local.ClusterCreation;
 import io.cellgate.cli.local.ProcessLauncher;
+import io.cellgate.server.config.ClusterConfig;
 import java.io.PrintWriter;
 import java.util.List;
 import picocli.CommandLine.Command;

@@ -2,15 +2,15 @@ package io.cellgate.cli.command;
 
 import static java.util.Objects.requireNonNull;
 
-import io.cellgate.cli.CommandException;
-import io.cellgate.cli.admin.AdminRequest;
-import io.cellgate.cli.admin.ClusterAdmin;
-import io.cellgate.cli.admin.ClusterStatus;
-import io.cellgate.cli.admin.Polling;
-import io.cellgate.cli.admin.ProcessStatus;
-import io.cellgate.cli.config.ClusterConfig;
-import io.cellgate.cli.config.Placement;
 import io.cellgate.node.NodeStatus;
+import io.cellgate.server.CommandException;
+import io.cellgate.server.admin.AdminRequest;
+import io.cellgate.server.admin.ClusterAdmin;
+import io.cellgate.server.admin.ClusterStatus;
+import io.cellgate.server.admin.Polling;
+import io.cellgate.server.admin.ProcessStatus;
+import io.cellgate.server.config.ClusterConfig;
+import io.cellgate.server.config.Placement;
 import java.io.PrintWriter;
 import java.util.Comparator;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.cellgate.cli.command;
 
-import io.cellgate.cli.CommandException;
-import io.cellgate.cli.config.ClusterConfig;
-import io.cellgate.cli.config.Hosts;
+import io.cellgate.server.CommandException;
+import io.cellgate.server.config.ClusterConfig;
+import io.cellgate.server.config.Hosts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

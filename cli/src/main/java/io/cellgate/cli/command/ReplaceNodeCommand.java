@@ -1,14 +1,14 @@
 package io.cellgate.cli.command;
 
-import io.cellgate.cli.CommandException;
-import io.cellgate.cli.admin.AdminRequest;
-import io.cellgate.cli.admin.ClusterAdmin;
-import io.cellgate.cli.admin.ClusterStatus;
-import io.cellgate.cli.admin.Polling;
-import io.cellgate.cli.config.ClusterConfig;
-import io.cellgate.cli.config.Hosts;
-import io.cellgate.cli.config.ProcessConfig;
-import io.cellgate.cli.config.TopologyFile;
+import io.cellgate.server.CommandException;
+import io.cellgate.server.admin.AdminRequest;
+import io.cellgate.server.admin.ClusterAdmin;
+import io.cellgate.server.admin.ClusterStatus;
+import io.cellgate.server.admin.Polling;
+import io.cellgate.server.config.ClusterConfig;
+import io.cellgate.server.config.Hosts;
+import io.cellgate.server.config.ProcessConfig;
+import io.cellgate.server.config.TopologyFile;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Map;

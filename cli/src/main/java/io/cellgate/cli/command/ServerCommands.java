@@ -1,8 +1,8 @@
 package io.cellgate.cli.command;
 
-import io.cellgate.cli.config.TopologyFile;
-import io.cellgate.cli.process.NodeProcess;
-import io.cellgate.cli.process.RouterProcess;
+import io.cellgate.server.config.TopologyFile;
+import io.cellgate.server.process.NodeProcess;
+import io.cellgate.server.process.RouterProcess;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;

@@ -1,17 +1,17 @@
 package io.cellgate.cli.command;
 
-import io.cellgate.cli.CommandException;
-import io.cellgate.cli.admin.ClusterAdmin;
-import io.cellgate.cli.config.ClusterConfig;
-import io.cellgate.cli.config.DataDirectory;
-import io.cellgate.cli.config.DurableFiles;
-import io.cellgate.cli.config.Hosts;
-import io.cellgate.cli.config.ProcessConfig;
-import io.cellgate.cli.config.Secrets;
-import io.cellgate.cli.config.TopologyFile;
 import io.cellgate.cli.local.ClusterCreation;
 import io.cellgate.cli.local.LocalCluster;
 import io.cellgate.cli.local.ProcessLauncher;
+import io.cellgate.server.CommandException;
+import io.cellgate.server.admin.ClusterAdmin;
+import io.cellgate.server.config.ClusterConfig;
+import io.cellgate.server.config.DataDirectory;
+import io.cellgate.server.config.DurableFiles;
+import io.cellgate.server.config.Hosts;
+import io.cellgate.server.config.ProcessConfig;
+import io.cellgate.server.config.Secrets;
+import io.cellgate.server.config.TopologyFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

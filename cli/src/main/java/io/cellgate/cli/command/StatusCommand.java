@@ -1,14 +1,14 @@
 package io.cellgate.cli.command;
 
-import io.cellgate.cli.admin.ClusterAdmin;
-import io.cellgate.cli.admin.ClusterStatus;
-import io.cellgate.cli.admin.ProcessStatus;
-import io.cellgate.cli.config.ClusterConfig;
-import io.cellgate.cli.config.Durations;
-import io.cellgate.cli.config.Faults;
-import io.cellgate.cli.config.Hosts;
-import io.cellgate.cli.config.Json;
 import io.cellgate.node.NodeStatus;
+import io.cellgate.server.admin.ClusterAdmin;
+import io.cellgate.server.admin.ClusterStatus;
+import io.cellgate.server.admin.ProcessStatus;
+import io.cellgate.server.config.ClusterConfig;
+import io.cellgate.server.config.Durations;
+import io.cellgate.server.config.Faults;
+import io.cellgate.server.config.Hosts;
+import io.cellgate.server.config.Json;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.stream.IntStream;

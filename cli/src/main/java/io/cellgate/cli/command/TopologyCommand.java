@@ -1,13 +1,13 @@
 package io.cellgate.cli.command;
 
-import io.cellgate.cli.CommandException;
-import io.cellgate.cli.config.ClusterConfig;
-import io.cellgate.cli.config.ClusterSettings;
-import io.cellgate.cli.config.Hosts;
-import io.cellgate.cli.config.Placement;
-import io.cellgate.cli.config.ProcessConfig;
-import io.cellgate.cli.config.Secrets;
-import io.cellgate.cli.config.TopologyFile;
+import io.cellgate.server.CommandException;
+import io.cellgate.server.config.ClusterConfig;
+import io.cellgate.server.config.ClusterSettings;
+import io.cellgate.server.config.Hosts;
+import io.cellgate.server.config.Placement;
+import io.cellgate.server.config.ProcessConfig;
+import io.cellgate.server.config.Secrets;
+import io.cellgate.server.config.TopologyFile;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;

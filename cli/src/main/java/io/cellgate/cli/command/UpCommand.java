@@ -1,11 +1,11 @@
 package io.cellgate.cli.command;
 
-import io.cellgate.cli.config.ClusterConfig;
-import io.cellgate.cli.config.Durations;
-import io.cellgate.cli.config.Hosts;
-import io.cellgate.cli.config.ProcessConfig;
-import io.cellgate.cli.config.TopologyFile;
 import io.cellgate.cli.local.LocalCluster;
+import io.cellgate.server.config.ClusterConfig;
+import io.cellgate.server.config.Durations;
+import io.cellgate.server.config.Hosts;
+import io.cellgate.server.config.ProcessConfig;
+import io.cellgate.server.config.TopologyFile;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;

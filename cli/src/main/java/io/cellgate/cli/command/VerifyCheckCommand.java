@@ -1,6 +1,6 @@
 package io.cellgate.cli.command;
 
-import io.cellgate.cli.CommandException;
+import io.cellgate.server.CommandException;
 import io.cellgate.workload.verify.history.FaultLog;
 import io.cellgate.workload.verify.history.History;
 import io.cellgate.workload.verify.history.HistoryFile;

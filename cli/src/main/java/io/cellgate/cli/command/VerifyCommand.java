@@ -3,14 +3,14 @@ package io.cellgate.cli.command;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.cli.ClusterLocator;
-import io.cellgate.cli.CommandException;
-import io.cellgate.cli.admin.ClusterAdmin;
-import io.cellgate.cli.config.ClusterConfig;
 import io.cellgate.cli.local.ProcessLauncher;
 import io.cellgate.cli.local.ShutdownGuard;
 import io.cellgate.cli.verify.FaultKind;
 import io.cellgate.cli.verify.RandomFaults;
 import io.cellgate.cli.verify.RepeatedExports;
+import io.cellgate.server.CommandException;
+import io.cellgate.server.admin.ClusterAdmin;
+import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.workload.verify.Recording;
 import io.cellgate.workload.verify.Verification;
 import io.cellgate.workload.verify.check.Availability;

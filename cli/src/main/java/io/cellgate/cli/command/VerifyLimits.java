@@ -1,6 +1,6 @@
 package io.cellgate.cli.command;
 
-import io.cellgate.cli.CommandException;
+import io.cellgate.server.CommandException;
 import io.cellgate.workload.verify.check.Availability;
 import io.cellgate.workload.verify.check.HistoryChecker;
 import io.cellgate.workload.verify.check.VerdictReport;

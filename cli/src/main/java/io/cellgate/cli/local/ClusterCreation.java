@@ -1,9 +1,9 @@
 package io.cellgate.cli.local;
 
-import io.cellgate.cli.CommandException;
-import io.cellgate.cli.config.ClusterConfig;
-import io.cellgate.cli.config.DataDirectory;
-import io.cellgate.cli.config.DurableFiles;
+import io.cellgate.server.CommandException;
+import io.cellgate.server.config.ClusterConfig;
+import io.cellgate.server.config.DataDirectory;
+import io.cellgate.server.config.DurableFiles;
 import java.nio.file.Files;
 import java.util.Collection;
 import java.util.List;

@@ -2,11 +2,11 @@ package io.cellgate.cli.local;
 
 import static java.util.Objects.requireNonNull;
 
-import io.cellgate.cli.CommandException;
-import io.cellgate.cli.config.ClusterConfig;
-import io.cellgate.cli.config.DataDirectory;
-import io.cellgate.cli.config.DurableFiles;
-import io.cellgate.cli.config.ProcessOwner;
+import io.cellgate.server.CommandException;
+import io.cellgate.server.config.ClusterConfig;
+import io.cellgate.server.config.DataDirectory;
+import io.cellgate.server.config.DurableFiles;
+import io.cellgate.server.config.ProcessOwner;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;

@@ -1,8 +1,8 @@
 package io.cellgate.cli.local;
 
-import io.cellgate.cli.CommandException;
-import io.cellgate.cli.config.Placement;
-import io.cellgate.cli.config.TopologyFile;
+import io.cellgate.server.CommandException;
+import io.cellgate.server.config.Placement;
+import io.cellgate.server.config.TopologyFile;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

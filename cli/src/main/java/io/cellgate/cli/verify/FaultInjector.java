@@ -1,11 +1,11 @@
 package io.cellgate.cli.verify;
 
-import io.cellgate.cli.admin.AdminRequest;
-import io.cellgate.cli.admin.ClusterAdmin;
-import io.cellgate.cli.config.ClusterConfig;
-import io.cellgate.cli.config.DataDirectory;
-import io.cellgate.cli.config.Durations;
 import io.cellgate.cli.local.ProcessLauncher;
+import io.cellgate.server.admin.AdminRequest;
+import io.cellgate.server.admin.ClusterAdmin;
+import io.cellgate.server.config.ClusterConfig;
+import io.cellgate.server.config.DataDirectory;
+import io.cellgate.server.config.Durations;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -57,7 +57,7 @@ final class FaultInjector {
       case CRASH_NODES -> restartProcesses(drawReplicas(random), _ -> {});
       case LAG_NODES -> lagProcesses(random.nextBoolean() ? nodeIds : drawReplicas(random), random);
       case LAG_ROUTER -> lagProcesses(routerIds, random);
-      case CORRUPT_FILE -> corruptFile(drawElement(nodeIds, random), random);
+      case DAMAGE_FILE -> corruptFile(drawElement(nodeIds, random), random);
       case KILL_ROUTER -> killProcesses(routerIds);
       case PAUSE_ROUTER -> pauseProcesses(routerIds);
       case KILL_SITE -> killProcesses(siteIds);

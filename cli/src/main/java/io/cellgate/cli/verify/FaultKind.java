@@ -13,7 +13,7 @@ public enum FaultKind {
   /** Delays the router's RESOLVE messages, so that participants must recover. */
   LAG_ROUTER(Scope.NODES),
   /** A log segment or a table file of one node. */
-  CORRUPT_FILE(Scope.NODES),
+  DAMAGE_FILE(Scope.NODES),
   KILL_ROUTER(Scope.SITE),
   PAUSE_ROUTER(Scope.SITE),
   KILL_SITE(Scope.SITE),
@@ -46,7 +46,7 @@ public enum FaultKind {
   }
 
   boolean losesDisks() {
-    return this == CORRUPT_FILE || this == WIPE_SITE || this == RESTORE_SITE;
+    return this == DAMAGE_FILE || this == WIPE_SITE || this == RESTORE_SITE;
   }
 
   @Override

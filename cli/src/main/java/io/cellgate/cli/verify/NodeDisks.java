@@ -2,9 +2,9 @@ package io.cellgate.cli.verify;
 
 import static java.util.Objects.requireNonNull;
 
-import io.cellgate.cli.config.ClusterConfig;
-import io.cellgate.cli.config.DataDirectory;
-import io.cellgate.cli.config.DurableFiles;
+import io.cellgate.server.config.ClusterConfig;
+import io.cellgate.server.config.DataDirectory;
+import io.cellgate.server.config.DurableFiles;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;

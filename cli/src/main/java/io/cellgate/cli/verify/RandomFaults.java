@@ -1,10 +1,10 @@
 package io.cellgate.cli.verify;
 
-import io.cellgate.cli.CommandException;
-import io.cellgate.cli.admin.ClusterAdmin;
-import io.cellgate.cli.admin.ClusterStatus;
-import io.cellgate.cli.config.ClusterConfig;
-import io.cellgate.cli.config.DataDirectory;
+import io.cellgate.server.CommandException;
+import io.cellgate.server.admin.ClusterAdmin;
+import io.cellgate.server.admin.ClusterStatus;
+import io.cellgate.server.config.ClusterConfig;
+import io.cellgate.server.config.DataDirectory;
 import io.cellgate.workload.verify.Recording;
 import io.cellgate.workload.verify.history.Event;
 import java.io.PrintWriter;

@@ -2,11 +2,11 @@ package io.cellgate.cli.verify;
 
 import static java.util.Objects.requireNonNull;
 
-import io.cellgate.cli.CommandException;
-import io.cellgate.cli.admin.CsvExports;
-import io.cellgate.cli.config.ClusterConfig;
+import io.cellgate.cli.export.CsvExports;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.export.ExportDefinition;
+import io.cellgate.server.CommandException;
+import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.workload.verify.Recording;
 import io.cellgate.workload.verify.history.Event;
 import io.cellgate.workload.verify.history.Operation;

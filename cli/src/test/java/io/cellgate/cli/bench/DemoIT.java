@@ -2,11 +2,11 @@ package io.cellgate.cli.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cellgate.cli.config.ClusterConfig;
-import io.cellgate.cli.config.TopologyFile;
 import io.cellgate.cli.harness.CommandResult;
 import io.cellgate.cli.harness.Waiting;
 import io.cellgate.cli.local.ProcessLauncher;
+import io.cellgate.server.config.ClusterConfig;
+import io.cellgate.server.config.TopologyFile;
 import java.io.BufferedReader;
 import java.nio.file.Path;
 import java.util.Collection;

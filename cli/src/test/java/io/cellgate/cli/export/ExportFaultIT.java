@@ -2,16 +2,15 @@ package io.cellgate.cli.export;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cellgate.cli.admin.ClusterExports;
-import io.cellgate.cli.admin.ClusterStatus;
 import io.cellgate.cli.bench.BenchCluster;
-import io.cellgate.cli.config.ProcessConfig;
 import io.cellgate.cli.harness.CommandResult;
 import io.cellgate.cli.harness.Queries;
 import io.cellgate.cli.harness.TestCluster;
 import io.cellgate.cli.harness.Waiting;
 import io.cellgate.core.topology.NodeSpec;
 import io.cellgate.export.cut.NodeClient;
+import io.cellgate.server.admin.ClusterStatus;
+import io.cellgate.server.config.ProcessConfig;
 import io.cellgate.workload.client.JdbcDriver;
 import io.cellgate.workload.marketplace.Dataset;
 import io.cellgate.workload.marketplace.Loader;

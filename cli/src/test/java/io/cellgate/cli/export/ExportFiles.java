@@ -2,10 +2,10 @@ package io.cellgate.cli.export;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cellgate.cli.config.Json;
 import io.cellgate.cli.harness.Queries;
 import io.cellgate.export.Manifest;
 import io.cellgate.export.format.FileFormat;
+import io.cellgate.server.config.Json;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;

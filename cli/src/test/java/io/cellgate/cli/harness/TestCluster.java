@@ -1,12 +1,12 @@
 package io.cellgate.cli.harness;
 
-import io.cellgate.cli.admin.ClusterAdmin;
-import io.cellgate.cli.admin.ClusterStatus;
-import io.cellgate.cli.config.ClusterConfig;
-import io.cellgate.cli.config.DataDirectory;
-import io.cellgate.cli.config.DurableFiles;
 import io.cellgate.cli.local.LocalCluster;
 import io.cellgate.cli.local.ProcessLauncher;
+import io.cellgate.server.admin.ClusterAdmin;
+import io.cellgate.server.admin.ClusterStatus;
+import io.cellgate.server.config.ClusterConfig;
+import io.cellgate.server.config.DataDirectory;
+import io.cellgate.server.config.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -25,7 +25,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 
 /**
- * A cluster of real processes in a temporary directory. Closing it stops the processes, replicas
+ * A cluster of real processes in a temporary directory. Closing it stops the processes, copies
  * their logs to target/cluster-logs and deletes the data. They also stop if this JVM is killed.
  */
 public final class TestCluster implements AutoCloseable {

@@ -1,6 +1,6 @@
 package io.cellgate.cli.harness;
 
-import io.cellgate.cli.admin.Polling;
+import io.cellgate.server.admin.Polling;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;

@@ -3,13 +3,13 @@ package io.cellgate.cli.operations;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.cellgate.cli.admin.ClusterAdmin;
-import io.cellgate.cli.config.ClusterConfig;
-import io.cellgate.cli.config.ProcessOwner;
-import io.cellgate.cli.config.Secrets;
-import io.cellgate.cli.config.TopologyFile;
 import io.cellgate.cli.harness.CommandResult;
 import io.cellgate.cli.local.PortAllocator;
+import io.cellgate.server.admin.ClusterAdmin;
+import io.cellgate.server.config.ClusterConfig;
+import io.cellgate.server.config.ProcessOwner;
+import io.cellgate.server.config.Secrets;
+import io.cellgate.server.config.TopologyFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -4,14 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.cellgate.cli.admin.AdminRequest;
-import io.cellgate.cli.admin.ClusterAdmin;
-import io.cellgate.cli.admin.ClusterStatus;
-import io.cellgate.cli.config.ClusterConfig;
 import io.cellgate.cli.harness.CommandResult;
 import io.cellgate.cli.harness.TestCluster;
 import io.cellgate.cli.harness.Waiting;
 import io.cellgate.cli.local.PortAllocator;
+import io.cellgate.server.admin.AdminRequest;
+import io.cellgate.server.admin.ClusterAdmin;
+import io.cellgate.server.admin.ClusterStatus;
+import io.cellgate.server.config.ClusterConfig;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;

@@ -2,8 +2,8 @@ package io.cellgate.cli.promises;
 
 import static java.util.Objects.requireNonNull;
 
-import io.cellgate.cli.admin.ClusterStatus;
 import io.cellgate.cli.harness.TestCluster;
+import io.cellgate.server.admin.ClusterStatus;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;

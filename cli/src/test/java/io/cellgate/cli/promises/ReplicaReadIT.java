@@ -3,9 +3,9 @@ package io.cellgate.cli.promises;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.cellgate.cli.admin.ClusterStatus;
 import io.cellgate.cli.harness.Queries;
 import io.cellgate.cli.harness.TestCluster;
+import io.cellgate.server.admin.ClusterStatus;
 import io.cellgate.workload.client.Statements;
 import java.sql.Connection;
 import java.time.Duration;

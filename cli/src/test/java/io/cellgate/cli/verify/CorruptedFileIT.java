@@ -2,10 +2,10 @@ package io.cellgate.cli.verify;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cellgate.cli.admin.ClusterStatus;
-import io.cellgate.cli.config.DataDirectory;
 import io.cellgate.cli.harness.TestCluster;
 import io.cellgate.cli.harness.Waiting;
+import io.cellgate.server.admin.ClusterStatus;
+import io.cellgate.server.config.DataDirectory;
 import io.cellgate.workload.client.Statements;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -4,7 +4,7 @@ import io.cellgate.core.runtime.Counters;
 import java.util.concurrent.atomic.LongAdder;
 
 /** The counters of a router's requests to shards. Reads are counted per shard and page. */
-record ClientMetrics(
+public record ClientMetrics(
     LongAdder cachedReads,
     LongAdder localReplicaReads,
     LongAdder remoteReplicaReads,
@@ -23,7 +23,7 @@ record ClientMetrics(
         counters.getCounter("router_commits_cross_shard_total"));
   }
 
-  LongAdder getCommits(boolean crossShard) {
+  public LongAdder getCommits(boolean crossShard) {
     return crossShard ? crossShardCommits : singleShardCommits;
   }
 }

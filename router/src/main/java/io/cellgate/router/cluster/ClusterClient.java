@@ -7,6 +7,13 @@ import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.core.shard.ShardSession;
 import io.cellgate.core.shard.Transaction;
+import io.cellgate.router.cache.ReadCache;
+import io.cellgate.router.cache.ResultStore;
+import io.cellgate.router.commit.DirectCommits;
+import io.cellgate.router.commit.OutcomeLookup;
+import io.cellgate.router.commit.PrimaryTransaction;
+import io.cellgate.router.routing.ClusterMonitor;
+import io.cellgate.router.routing.ShardRoute;
 import io.cellgate.transport.Network;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
@@ -133,19 +140,19 @@ public final class ClusterClient implements Cluster {
     return monitor.isRecovering();
   }
 
-  static DatabaseException createInterruptedError() {
+  public static DatabaseException createInterruptedError() {
     return ClusterError.INTERRUPTED.toException("Query execution was interrupted");
   }
 
-  TransactionId createId() {
+  public TransactionId createId() {
     return new TransactionId(monitor.getClock().getPosition(), loop.getRandom().nextLong());
   }
 
-  void register(TransactionId id, PrimaryTransaction transaction) {
+  public void register(TransactionId id, PrimaryTransaction transaction) {
     transactions.put(id, transaction);
   }
 
-  void unregister(TransactionId id) {
+  public void unregister(TransactionId id) {
     transactions.remove(id);
   }
 
@@ -170,7 +177,7 @@ public final class ClusterClient implements Cluster {
   }
 
   /** Counts {@code error} if it is a refusal or a rollback, and returns it. */
-  DatabaseException recordFailure(DatabaseException error) {
+  public DatabaseException recordFailure(DatabaseException error) {
     String counterName = COUNTER_BY_ERROR_CODE.get(error.getCode());
     if (counterName != null) {
       monitor.getCounters().getCounter(counterName).increment();
@@ -178,19 +185,19 @@ public final class ClusterClient implements Cluster {
     return error;
   }
 
-  ShardLinks getLinks(int shard) {
+  public ShardLinks getLinks(int shard) {
     return shards.get(shard);
   }
 
-  ClusterMonitor getMonitor() {
+  public ClusterMonitor getMonitor() {
     return monitor;
   }
 
-  EventLoop getLoop() {
+  public EventLoop getLoop() {
     return loop;
   }
 
-  DirectCommits getDirectCommits() {
+  public DirectCommits getDirectCommits() {
     return directCommits;
   }
 
@@ -206,7 +213,7 @@ public final class ClusterClient implements Cluster {
     return slowCalls;
   }
 
-  ClientMetrics getMetrics() {
+  public ClientMetrics getMetrics() {
     return metrics;
   }
 

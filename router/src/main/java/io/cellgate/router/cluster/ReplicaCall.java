@@ -6,16 +6,16 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
-import io.cellgate.router.cluster.ShardRoute.Rank;
+import io.cellgate.router.routing.ShardRoute.Rank;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One pinned request to whichever replica of a shard can answer it, with failover and hedging. */
-final class ReplicaCall {
+public final class ReplicaCall {
   /** How long a read may wait for its cut. It outlasts a failover. */
-  static final long TIMEOUT_NANOS = SECONDS.toNanos(4);
+  public static final long TIMEOUT_NANOS = SECONDS.toNanos(4);
 
   private static final long MIN_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
   private static final long MAX_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
@@ -29,7 +29,7 @@ final class ReplicaCall {
   private static final long REMOTE_HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(150);
 
   /** The cut of a batch, its staleness bound and the time at which the batch began. */
-  record Target(long position, long maxStalenessNanos, long startNanoTime) {
+  public record Target(long position, long maxStalenessNanos, long startNanoTime) {
     Target withoutFreshnessCheck() {
       return new Target(position, Request.ReadOptions.UNCHECKED, startNanoTime);
     }
@@ -37,7 +37,7 @@ final class ReplicaCall {
 
   /** Receives the final reply and the index of the replica that gave it, or -1. */
   @FunctionalInterface
-  interface Listener {
+  public interface Listener {
     void onReply(Reply reply, int replicaIndex);
   }
 
@@ -58,7 +58,7 @@ final class ReplicaCall {
   private @Nullable Reply refusal;
   private boolean isCutFixed;
 
-  ReplicaCall(
+  public ReplicaCall(
       ClusterClient client,
       int shard,
       Target target,
@@ -74,7 +74,7 @@ final class ReplicaCall {
     this.listener = listener;
   }
 
-  void start() {
+  public void start() {
     client.getRetryBudget().recordRequest();
     client.getSlowCalls().watch(this);
     int replicaIndex = chooseUntriedReplica();

@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Waits for a fixed number of replies and delivers them in request order. */
-final class ReplyCollector {
+public final class ReplyCollector {
   private final Reply[] replies;
   private final Consumer<List<Reply>> onComplete;
   private int missingCount;
@@ -23,11 +23,11 @@ final class ReplyCollector {
 
   /** Sends the request with the given index, and passes its reply to the callback once. */
   @FunctionalInterface
-  interface Sender {
+  public interface Sender {
     void send(int index, Consumer<Reply> callback);
   }
 
-  static void collect(int count, Sender sender, Consumer<List<Reply>> onComplete) {
+  public static void collect(int count, Sender sender, Consumer<List<Reply>> onComplete) {
     if (count == 0) {
       onComplete.accept(List.of());
       return;
@@ -40,7 +40,7 @@ final class ReplyCollector {
   }
 
   /** Returns the first error among {@code replies}, or null. */
-  static @Nullable DatabaseException findError(List<Reply> replies) {
+  public static @Nullable DatabaseException findError(List<Reply> replies) {
     for (Reply reply : replies) {
       if (reply instanceof Reply.Failed(DatabaseException error)) {
         return error;
@@ -50,7 +50,7 @@ final class ReplyCollector {
   }
 
   /** Returns the highest position that a {@link Reply.TooOld} asks for, or 0. */
-  static long findRequiredPosition(List<Reply> replies) {
+  public static long findRequiredPosition(List<Reply> replies) {
     long required = 0;
     for (Reply reply : replies) {
       if (reply instanceof Reply.TooOld(long position)) {
@@ -61,7 +61,7 @@ final class ReplyCollector {
   }
 
   /** Returns the pages of the first {@code count} replies, which are all {@link Reply.Rows}. */
-  static List<Page> getPages(List<Reply> replies, int count) {
+  public static List<Page> getPages(List<Reply> replies, int count) {
     List<Page> pages = new ArrayList<>(count);
     for (int index = 0; index < count; index++) {
       pages.add(((Reply.Rows) replies.get(index)).page());

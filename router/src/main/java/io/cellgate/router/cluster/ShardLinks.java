@@ -5,7 +5,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.topology.NodeSpec;
-import io.cellgate.router.cluster.ShardRoute.Rank;
+import io.cellgate.router.routing.ClusterMonitor;
+import io.cellgate.router.routing.ShardRoute;
+import io.cellgate.router.routing.ShardRoute.Rank;
 import io.cellgate.transport.Network;
 import io.cellgate.transport.protocol.NodeLink;
 import io.cellgate.transport.protocol.Request;
@@ -15,7 +17,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One event loop's links to the replicas of one shard, and its choice among them. */
-final class ShardLinks {
+public final class ShardLinks {
   /** A primary serves at most one read at a cut per interval, so lag cannot move load onto it. */
   private static final long PRIMARY_READ_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
 
@@ -46,11 +48,11 @@ final class ShardLinks {
     this.primaryBudgetNanoTime = loop.nanoTime();
   }
 
-  NodeLink getLink(int replicaIndex) {
+  public NodeLink getLink(int replicaIndex) {
     return links.get(replicaIndex);
   }
 
-  @Nullable NodeLink findPrimary() {
+  public @Nullable NodeLink findPrimary() {
     int primaryIndex = monitor.getRoute(shard).primaryIndex();
     return primaryIndex < 0 ? null : links.get(primaryIndex);
   }

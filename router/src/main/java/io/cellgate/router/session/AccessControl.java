@@ -11,14 +11,14 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which statements an account may run. */
-final class AccessControl {
+public final class AccessControl {
   private AccessControl() {}
 
   static void checkStatement(Statement statement, SessionState state) {
     checkAccess(getRequiredLevel(statement, state.getUser()), state);
   }
 
-  static void checkAccess(AccessLevel required, SessionState state) {
+  public static void checkAccess(AccessLevel required, SessionState state) {
     if (required != AccessLevel.NONE && !state.hasAccess(required)) {
       SqlError error =
           required == AccessLevel.ADMIN ? SqlError.RIGHTS_REQUIRED : SqlError.COMMAND_DENIED;

@@ -12,16 +12,16 @@ import io.cellgate.sql.type.SqlType;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates the expressions of SET and KILL, which can use variables but no table. */
-final class ConstantEvaluator implements Scope {
+public final class ConstantEvaluator implements Scope {
   private final SessionState state;
   private final @Nullable Object[] parameters;
 
-  ConstantEvaluator(SessionState state, @Nullable Object[] parameters) {
+  public ConstantEvaluator(SessionState state, @Nullable Object[] parameters) {
     this.state = state;
     this.parameters = parameters;
   }
 
-  @Nullable Object evaluate(Expression expression) {
+  public @Nullable Object evaluate(Expression expression) {
     return new Binder(this).bind(expression).evaluate(Row.EMPTY, parameters);
   }
 

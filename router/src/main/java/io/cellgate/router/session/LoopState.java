@@ -5,6 +5,8 @@ import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.mysql.ResponseBatch;
 import io.cellgate.mysql.StateChange;
+import io.cellgate.router.admission.AdmissionControl;
+import io.cellgate.router.variables.SystemVariables;
 import io.cellgate.sql.catalog.CatalogCache;
 import io.cellgate.sql.parser.Normalizer;
 import io.cellgate.transport.netty.LoopPacer;

@@ -11,6 +11,7 @@ import io.cellgate.core.shard.ShardSession;
 import io.cellgate.mysql.ResponseWriter;
 import io.cellgate.mysql.ResultColumns;
 import io.cellgate.router.session.StatementTemplate.CompiledPlan;
+import io.cellgate.router.variables.SessionSettings;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.Select;
 import io.cellgate.sql.ast.Statement;

@@ -15,7 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Tracks a connection's current statement, ends it, and starts the next one of its command. */
-final class Responder {
+public final class Responder {
   private static final Logger LOGGER = LoggerFactory.getLogger(Responder.class);
   private static final int MAX_REPORTED_TEXT_BYTES = 4096;
 
@@ -69,7 +69,7 @@ final class Responder {
     return statementText == null ? null : new String(statementText, textStart, textLength, UTF_8);
   }
 
-  void sendOk() {
+  public void sendOk() {
     sendOk(0, 0);
   }
 
@@ -122,7 +122,7 @@ final class Responder {
   }
 
   /** Returns a callback that continues the statement with {@code step}, unless the client left. */
-  <T> Callback<T> continueWith(Consumer<T> step) {
+  public <T> Callback<T> continueWith(Consumer<T> step) {
     return Callback.of(
         result -> {
           if (!state.connection.isClosed()) {

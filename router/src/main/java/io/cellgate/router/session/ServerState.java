@@ -4,6 +4,8 @@ import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.Counters;
 import io.cellgate.mysql.MemoryBudget;
+import io.cellgate.router.variables.SessionSettings;
+import io.cellgate.router.variables.SystemVariables;
 import io.cellgate.sql.catalog.AutoIncrementAllocator;
 import io.cellgate.sql.catalog.CatalogCache;
 import io.cellgate.sql.execution.QueryResources;

@@ -6,6 +6,9 @@ import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.mysql.MysqlConnection;
 import io.cellgate.mysql.StateChange;
+import io.cellgate.router.variables.SessionSettings;
+import io.cellgate.router.variables.SystemVariables;
+import io.cellgate.router.variables.UserVariables;
 import io.cellgate.sql.ast.AccessLevel;
 import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.catalog.Account;
@@ -29,14 +32,14 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a connection remembers between statements. */
-final class SessionState implements StatementEnvironment, VariableReader {
+public final class SessionState implements StatementEnvironment, VariableReader {
   static final String ROOT_USER = "root";
 
   final ServerState server;
   final LoopState loop;
   final MysqlConnection connection;
-  final UserVariables userVariables;
-  final TransactionState transaction;
+  public final UserVariables userVariables;
+  public final TransactionState transaction;
 
   /** Whether a dump file's LOCK TABLES, which locks nothing, has not been unlocked yet. */
   boolean isLoadingTable;
@@ -135,11 +138,11 @@ final class SessionState implements StatementEnvironment, VariableReader {
     addChange("", StateChange.ofDatabase(Objects.requireNonNullElse(name, "")));
   }
 
-  SessionSettings getSettings() {
+  public SessionSettings getSettings() {
     return settings;
   }
 
-  void setSettings(SessionSettings newSettings, Set<String> assignedNames) {
+  public void setSettings(SessionSettings newSettings, Set<String> assignedNames) {
     settings = newSettings;
     for (String name : assignedNames) {
       if (settings.isTracked(name)) {
@@ -155,11 +158,11 @@ final class SessionState implements StatementEnvironment, VariableReader {
     return position;
   }
 
-  void raisePosition(long newPosition) {
+  public void raisePosition(long newPosition) {
     position = Math.max(position, newPosition);
   }
 
-  long decodeToken(String token) {
+  public long decodeToken(String token) {
     return PositionToken.decode(server.options.clusterId(), token);
   }
 

@@ -8,6 +8,7 @@ import io.cellgate.core.runtime.Counters;
 import io.cellgate.mysql.MysqlConnection;
 import io.cellgate.mysql.ProtocolError;
 import io.cellgate.mysql.ServerSettings;
+import io.cellgate.router.variables.SystemVariables;
 import io.cellgate.transport.netty.EventLoops;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;

@@ -1,6 +1,8 @@
 package io.cellgate.router.session;
 
 import io.cellgate.core.error.DatabaseException;
+import io.cellgate.router.variables.SessionSettings;
+import io.cellgate.router.variables.SystemVariables;
 import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.ast.Literal;
 import io.cellgate.sql.ast.Select;

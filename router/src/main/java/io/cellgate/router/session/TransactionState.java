@@ -7,6 +7,7 @@ import io.cellgate.core.shard.Cluster;
 import io.cellgate.core.shard.ShardSession;
 import io.cellgate.core.shard.Transaction;
 import io.cellgate.mysql.StatusFlags;
+import io.cellgate.router.variables.SessionSettings;
 import io.cellgate.sql.ast.AccessLevel;
 import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.CatalogReader;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * The transaction of one connection, and the {@link ShardSession} on which its statements run. That
  * session opens with the first statement that reads a table; under autocommit it ends with it.
  */
-final class TransactionState {
+public final class TransactionState {
   private enum Kind {
     /** No transaction is open. */
     AUTOCOMMIT,
@@ -68,12 +69,12 @@ final class TransactionState {
         "Cannot execute statement in a READ ONLY transaction");
   }
 
-  boolean isOpen() {
+  public boolean isOpen() {
     return kind != Kind.AUTOCOMMIT;
   }
 
   /** Returns whether the open transaction's statements run at a cut that is already chosen. */
-  boolean hasFixedCut() {
+  public boolean hasFixedCut() {
     return isPinned && transaction == null;
   }
 
@@ -105,7 +106,7 @@ final class TransactionState {
     };
   }
 
-  void setNextReadOnly(@Nullable Boolean isReadOnly) {
+  public void setNextReadOnly(@Nullable Boolean isReadOnly) {
     isNextReadOnly = isReadOnly;
   }
 
@@ -248,7 +249,7 @@ final class TransactionState {
     }
   }
 
-  void commit(Callback<Long> callback) {
+  public void commit(Callback<Long> callback) {
     checkNotLost();
     if (kind == Kind.READ_WRITE && transaction != null) {
       Consumer<Long> onCommit =

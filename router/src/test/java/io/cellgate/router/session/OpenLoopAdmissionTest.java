@@ -4,6 +4,9 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.router.admission.AdmissionControl;
+import io.cellgate.router.admission.OpenLoopDetector;
+import io.cellgate.router.admission.QueueDelayLimit;
 import io.cellgate.sql.testing.TestLoop;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

@@ -22,7 +22,7 @@ public record ClusterConfig(
     ReplicationOptions replication,
     NodeLimits nodeLimits,
     ReadCacheOptions readCache) {
-  /** The arguments of each router's {@link io.cellgate.router.cluster.ResultStore}. */
+  /** The arguments of each router's {@link io.cellgate.router.cache.ResultStore}. */
   public record ReadCacheOptions(long capacityBytes, int readsPerRefresh) {}
 
   private static final long HEAP_BYTES = 256 << 20;

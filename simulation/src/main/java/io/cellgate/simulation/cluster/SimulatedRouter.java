@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.position.PositionClock;
 import io.cellgate.core.topology.RouterSpec;
+import io.cellgate.router.cache.ResultStore;
 import io.cellgate.router.cluster.ClusterClient;
-import io.cellgate.router.cluster.ClusterMonitor;
-import io.cellgate.router.cluster.ResultStore;
+import io.cellgate.router.routing.ClusterMonitor;
 import io.cellgate.simulation.runtime.Machine;
 import io.cellgate.simulation.runtime.SimulatedProcess;
 import io.cellgate.simulation.workload.Gateway;

@@ -2,10 +2,10 @@ package io.cellgate.cli.bench.scenario;
 
 import static java.util.Objects.requireNonNull;
 
-import io.cellgate.cli.admin.ClusterAdmin;
-import io.cellgate.cli.admin.ProcessStatus;
-import io.cellgate.cli.config.ClusterConfig;
 import io.cellgate.node.NodeStatus;
+import io.cellgate.server.admin.ClusterAdmin;
+import io.cellgate.server.admin.ProcessStatus;
+import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.workload.bench.RunControl;
 import io.cellgate.workload.report.HealthSample;
 import java.time.Duration;

@@ -2,8 +2,8 @@ package io.cellgate.cli.bench.scenario;
 
 import static io.cellgate.cli.bench.scenario.ScenarioOptions.FAULT_START_SECOND;
 
-import io.cellgate.cli.CommandException;
 import io.cellgate.core.error.ClusterError;
+import io.cellgate.server.CommandException;
 import io.cellgate.workload.bench.RequestStream;
 import io.cellgate.workload.bench.StreamFactory;
 import io.cellgate.workload.report.RequestSummary;

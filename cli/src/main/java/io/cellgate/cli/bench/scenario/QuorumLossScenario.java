@@ -3,7 +3,7 @@ package io.cellgate.cli.bench.scenario;
 import static io.cellgate.cli.bench.scenario.ScenarioContext.FAULTED_SHARD;
 import static io.cellgate.cli.bench.scenario.ScenarioOptions.FAULT_START_SECOND;
 
-import io.cellgate.cli.config.Placement;
+import io.cellgate.server.config.Placement;
 import io.cellgate.workload.bench.RequestStream;
 import io.cellgate.workload.bench.RunControl;
 import io.cellgate.workload.bench.StreamFactory;

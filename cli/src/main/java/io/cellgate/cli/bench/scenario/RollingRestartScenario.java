@@ -1,7 +1,7 @@
 package io.cellgate.cli.bench.scenario;
 
-import io.cellgate.cli.admin.AdminRequest;
 import io.cellgate.core.topology.NodeSpec;
+import io.cellgate.server.admin.AdminRequest;
 import io.cellgate.workload.bench.RunControl;
 import io.cellgate.workload.report.Verdict;
 import java.util.List;

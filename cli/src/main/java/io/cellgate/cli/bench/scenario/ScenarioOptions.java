@@ -1,6 +1,6 @@
 package io.cellgate.cli.bench.scenario;
 
-import io.cellgate.cli.CommandException;
+import io.cellgate.server.CommandException;
 
 /**
  * The parameters of a scenario.

@@ -1,9 +1,9 @@
 package io.cellgate.cli.bench.scenario;
 
-import io.cellgate.cli.CommandException;
-import io.cellgate.cli.admin.ClusterAdmin;
-import io.cellgate.cli.config.ClusterConfig;
 import io.cellgate.cli.local.ProcessLauncher;
+import io.cellgate.server.CommandException;
+import io.cellgate.server.admin.ClusterAdmin;
+import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.workload.bench.BenchmarkOptions;
 import io.cellgate.workload.bench.RequestStream;
 import io.cellgate.workload.bench.RunControl;

@@ -2,8 +2,8 @@ package io.cellgate.cli.bench.scenario;
 
 import static io.cellgate.cli.bench.scenario.ScenarioOptions.FAULT_START_SECOND;
 
-import io.cellgate.cli.config.DataDirectory;
-import io.cellgate.cli.config.DurableFiles;
+import io.cellgate.server.config.DataDirectory;
+import io.cellgate.server.config.DurableFiles;
 import io.cellgate.workload.bench.RunControl;
 import io.cellgate.workload.client.RetryingConnection;
 import io.cellgate.workload.client.Tasks;

@@ -4,9 +4,9 @@ import static io.cellgate.cli.bench.scenario.ScenarioContext.FAULTED_SHARD;
 import static io.cellgate.cli.bench.scenario.ScenarioOptions.FAULT_START_SECOND;
 import static java.util.Objects.requireNonNull;
 
-import io.cellgate.cli.CommandException;
-import io.cellgate.cli.admin.ClusterStatus;
-import io.cellgate.cli.config.ProcessConfig;
+import io.cellgate.server.CommandException;
+import io.cellgate.server.admin.ClusterStatus;
+import io.cellgate.server.config.ProcessConfig;
 import io.cellgate.workload.bench.RequestStream;
 import io.cellgate.workload.bench.RunControl;
 import io.cellgate.workload.bench.StreamFactory;

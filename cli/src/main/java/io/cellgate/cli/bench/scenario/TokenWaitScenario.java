@@ -2,9 +2,9 @@ package io.cellgate.cli.bench.scenario;
 
 import static io.cellgate.cli.bench.scenario.ScenarioOptions.FAULT_START_SECOND;
 
-import io.cellgate.cli.admin.ClusterStatus;
 import io.cellgate.core.position.PositionToken;
 import io.cellgate.node.NodeStatus;
+import io.cellgate.server.admin.ClusterStatus;
 import io.cellgate.workload.bench.RequestStream;
 import io.cellgate.workload.bench.StreamFactory;
 import io.cellgate.workload.report.HealthSample;

@@ -1,0 +1,124 @@
+package io.cellgate.router.cache;
+
+import io.cellgate.transport.protocol.KeyChange;
+import io.cellgate.transport.protocol.Reply;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.Stream;
+
+/**
+ * What a router knows about each shard's changed keys. Its event loops share it, because one loop
+ * reads a shard of a large cluster too seldom to keep up with the changes alone. Thread-safe.
+ */
+final class ChangeIndex {
+  private static final int MAX_RECENT_CHANGES = 256;
+
+  /**
+   * Every change of a shard above {@code start} and at or below {@code end} is in {@code
+   * recentChanges} or in the index's table.
+   *
+   * @param freshnessFloor the lowest cut that is fresh enough until {@code expiryNanoTime}
+   * @param recentChanges changes above the site cut, which must not yet invalidate results at it
+   */
+  record Window(
+      long start,
+      long end,
+      long freshnessFloor,
+      long expiryNanoTime,
+      List<KeyChange> recentChanges) {}
+
+  private static final class ShardState {
+    final AtomicBoolean refreshing = new AtomicBoolean();
+    volatile Window window = new Window(0, 0, 0, 0, List.of());
+
+    /** Since the last refresh. Unsynchronized: a lost update only moves the next refresh. */
+    int readCount;
+  }
+
+  private final List<ShardState> shards;
+  private final int readsPerRefresh;
+
+  /** By hash of shard and key, the position of the last change. A collision only causes a miss. */
+  private final AtomicLongArray changePositions;
+
+  /** Creates an index. {@code bucketCount} must be a power of two. */
+  ChangeIndex(int shardCount, int bucketCount, int readsPerRefresh) {
+    this.shards = Stream.generate(ShardState::new).limit(shardCount).toList();
+    this.readsPerRefresh = readsPerRefresh;
+    this.changePositions = new AtomicLongArray(bucketCount);
+  }
+
+  Window getWindow(int shard) {
+    return shards.get(shard).window;
+  }
+
+  void recordRead(int shard) {
+    ShardState state = shards.get(shard);
+    if (state.readCount < readsPerRefresh) {
+      state.readCount++;
+    }
+  }
+
+  /** Returns whether a key may have changed between two positions within {@code window}. */
+  boolean mayHaveChanged(
+      int shard, Window window, int keyHash, long firstPosition, long secondPosition) {
+    long lowerPosition = Math.min(firstPosition, secondPosition);
+    long upperPosition = Math.max(firstPosition, secondPosition);
+    for (KeyChange change : window.recentChanges()) {
+      if (change.keyHash() == keyHash
+          && change.commitPosition() > lowerPosition
+          && change.commitPosition() <= upperPosition) {
+        return true;
+      }
+    }
+    return changePositions.get(getBucket(shard, keyHash)) > lowerPosition;
+  }
+
+  /**
+   * Returns whether the caller is to fetch the shard's changes, and then call {@link #endRefresh}.
+   */
+  boolean tryStartRefresh(int shard) {
+    ShardState state = shards.get(shard);
+    if (state.readCount < readsPerRefresh
+        || state.refreshing.get()
+        || !state.refreshing.compareAndSet(false, true)) {
+      return false;
+    }
+    state.readCount = 0;
+    return true;
+  }
+
+  /** Adds the {@code changes} that a refresh fetched for the end of the shard's present window. */
+  void addChanges(int shard, Reply.Changes changes, long siteCut, long expiryNanoTime) {
+    Window previous = getWindow(shard);
+    List<KeyChange> recentChanges = new ArrayList<>();
+    for (List<KeyChange> list : List.of(changes.changes(), previous.recentChanges())) {
+      for (KeyChange change : list) {
+        if (change.commitPosition() > siteCut && recentChanges.size() < MAX_RECENT_CHANGES) {
+          recentChanges.add(change);
+        } else {
+          changePositions.accumulateAndGet(
+              getBucket(shard, change.keyHash()), change.commitPosition(), Math::max);
+        }
+      }
+    }
+    long start =
+        changes.start() == previous.end()
+            ? Math.min(previous.start(), previous.end())
+            : changes.start();
+    // Published after the table's updates. The end may be lower than before: the floor holds only
+    // where its own replica had no doubt.
+    shards.get(shard).window =
+        new Window(start, changes.end(), changes.freshnessFloor(), expiryNanoTime, recentChanges);
+  }
+
+  void endRefresh(int shard) {
+    shards.get(shard).refreshing.set(false);
+  }
+
+  private int getBucket(int shard, int keyHash) {
+    return (keyHash + shard) & (changePositions.length() - 1);
+  }
+}

@@ -1,0 +1,117 @@
+package io.cellgate.router.cache;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.shard.Page;
+import io.cellgate.core.shard.ShardRequest;
+import io.cellgate.router.cache.ChangeIndex.Window;
+import io.cellgate.router.cluster.ClusterClient;
+import io.cellgate.router.cluster.ReplicaCall;
+import io.cellgate.transport.protocol.Reply;
+import io.cellgate.transport.protocol.Request;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers point reads from a {@link ResultStore}, for one event loop. A result that a replica
+ * computed at cut R also holds at cut C if none of its keys changed between the two, so the cache
+ * follows each busy shard's changes. A hit passes a replica's three checks, on this router's clock:
+ * the changes are known through C, nothing at or below C is in doubt, and a replica recently proved
+ * the freshness of C. See journal/read-cache.md.
+ */
+public final class ReadCache {
+  /**
+   * The replica's proof may be this old, and is then trusted for {@link #PROOF_VALIDITY_NANOS}
+   * more.
+   */
+  private static final long MAX_PROOF_AGE_NANOS = SECONDS.toNanos(4);
+
+  private static final long PROOF_VALIDITY_NANOS = MILLISECONDS.toNanos(800);
+
+  private final ClusterClient client;
+  private final ResultStore results;
+  private final ChangeIndex changes;
+
+  public ReadCache(ClusterClient client, ResultStore results) {
+    this.client = client;
+    this.results = results;
+    this.changes = results.getChanges();
+  }
+
+  /** Returns the result of {@code request} at the cut {@code position}, or null. */
+  public @Nullable Page find(ShardRequest request, long position) {
+    if (!results.accepts(request)) {
+      return null;
+    }
+    int shard = request.shard();
+    Window window = changes.getWindow(shard);
+    changes.recordRead(shard);
+    if (position > window.end() || !hasValidProof(window)) {
+      refreshWindow(shard);
+      return null;
+    }
+    ByteReader result = position < window.freshnessFloor() ? null : results.find(request);
+    if (result == null) {
+      return null;
+    }
+    long resultPosition = result.readLong();
+    if (resultPosition == position) {
+      // The only hit that a key which changes all the time can have.
+      result.skip(result.readByte() * Integer.BYTES);
+      return new Page(result.readRaw(result.getRemaining()), null);
+    }
+    long lowerPosition = Math.min(position, resultPosition);
+    if (lowerPosition < window.start() || resultPosition > window.end()) {
+      return null;
+    }
+    for (int remaining = result.readByte(); remaining > 0; remaining--) {
+      if (changes.mayHaveChanged(shard, window, result.readInt(), position, resultPosition)) {
+        return null;
+      }
+    }
+    return new Page(result.readRaw(result.getRemaining()), null);
+  }
+
+  public void add(ShardRequest request, long position, Reply.Rows rows) {
+    int[] keyHashes = rows.keyHashes();
+    if (keyHashes.length == 0
+        || !results.accepts(request)
+        || !hasValidProof(changes.getWindow(request.shard()))) {
+      return;
+    }
+    ByteWriter result = new ByteWriter(256).writeLong(position).writeByte(keyHashes.length);
+    Arrays.stream(keyHashes).forEach(result::writeInt);
+    results.put(request, result.writeRaw(rows.page().output()).toByteArray());
+  }
+
+  private boolean hasValidProof(Window window) {
+    return window.end() > 0 && client.getLoop().nanoTime() - window.expiryNanoTime() < 0;
+  }
+
+  private void refreshWindow(int shard) {
+    if (!changes.tryStartRefresh(shard)) {
+      return;
+    }
+    long startNanoTime = client.getLoop().nanoTime();
+    long knownPosition = changes.getWindow(shard).end();
+    ReplicaCall.Target target =
+        new ReplicaCall.Target(client.chooseCut(1), MAX_PROOF_AGE_NANOS, startNanoTime);
+    new ReplicaCall(
+            client,
+            shard,
+            target,
+            0,
+            options -> new Request.GetChanges(options, knownPosition),
+            (reply, _) -> {
+              if (reply instanceof Reply.Changes fetched) {
+                changes.addChanges(
+                    shard, fetched, client.chooseCut(1), startNanoTime + PROOF_VALIDITY_NANOS);
+              }
+              changes.endRefresh(shard);
+            })
+        .start();
+  }
+}

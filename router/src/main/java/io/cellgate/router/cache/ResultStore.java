@@ -1,0 +1,104 @@
+package io.cellgate.router.cache;
+
+import io.cellgate.core.codec.ByteCache;
+import io.cellgate.core.codec.ByteKey;
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.shard.ShardRequest;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Results of point reads, shared by the event loops of a router. A result is a fact about one cut,
+ * so none is ever invalidated here: {@link ReadCache} decides where else it holds.
+ */
+public final class ResultStore {
+  private static final int STRIPE_COUNT = 16;
+  private static final int MAX_PROGRAMS = 1024;
+  private static final int MAX_REQUEST_BYTES = 1024;
+  private static final int CAPACITY_BYTES_PER_BUCKET = 128;
+  private static final int MAX_BUCKET_COUNT = 1 << 22;
+
+  private final long capacityBytes;
+  private final ChangeIndex changes;
+  private final List<ByteCache> stripes;
+
+  /** Short names for programs, never reused. */
+  private final Map<ByteKey, Long> programIds = new ConcurrentHashMap<>();
+
+  private final AtomicLong lastProgramId = new AtomicLong();
+
+  /** Creates a store of {@code capacityBytes}; 0 turns caching off. */
+  public ResultStore(int shardCount, long capacityBytes) {
+    this(shardCount, capacityBytes, 8);
+  }
+
+  /**
+   * Creates a store.
+   *
+   * @param readsPerRefresh a shard's changes are fetched at most once in this many of its reads,
+   *     which bounds what caching can cost on a shard that is seldom read
+   */
+  public ResultStore(int shardCount, long capacityBytes, int readsPerRefresh) {
+    this.capacityBytes = capacityBytes;
+    int bucketCount =
+        Integer.highestOneBit(
+            Math.clamp(capacityBytes / CAPACITY_BYTES_PER_BUCKET, 1, MAX_BUCKET_COUNT));
+    this.changes = new ChangeIndex(shardCount, bucketCount, readsPerRefresh);
+    this.stripes =
+        Stream.generate(() -> new ByteCache(capacityBytes / STRIPE_COUNT))
+            .limit(STRIPE_COUNT)
+            .toList();
+  }
+
+  ChangeIndex getChanges() {
+    return changes;
+  }
+
+  boolean accepts(ShardRequest request) {
+    return capacityBytes > 0
+        && request.program().length + request.arguments().length <= MAX_REQUEST_BYTES;
+  }
+
+  @Nullable ByteReader find(ShardRequest request) {
+    byte[] key = createKey(request);
+    ByteCache stripe = getStripe(key);
+    synchronized (stripe) {
+      ByteReader result = stripe.find(key);
+      return result == null ? null : new ByteReader(result.readRaw(result.getRemaining()));
+    }
+  }
+
+  void put(ShardRequest request, byte[] result) {
+    byte[] key = createKey(request);
+    ByteCache stripe = getStripe(key);
+    synchronized (stripe) {
+      stripe.put(key, result);
+    }
+  }
+
+  private ByteCache getStripe(byte[] key) {
+    // The high bits, since a stripe indexes by the low ones.
+    return stripes.get((ByteKey.computeHash(key) >>> 24) % STRIPE_COUNT);
+  }
+
+  private byte[] createKey(ShardRequest request) {
+    ByteKey program = new ByteKey(request.program());
+    Long programId = programIds.get(program);
+    if (programId == null) {
+      if (programIds.size() >= MAX_PROGRAMS) {
+        programIds.clear();
+      }
+      programId = programIds.computeIfAbsent(program, _ -> lastProgramId.incrementAndGet());
+    }
+    return new ByteWriter()
+        .writeVarLong(programId)
+        .writeVarInt(request.shard())
+        .writeRaw(request.arguments())
+        .toByteArray();
+  }
+}

@@ -1,0 +1,62 @@
+package io.cellgate.router.commit;
+
+import io.cellgate.core.topology.NodeSpec;
+import io.cellgate.router.cluster.ClusterClient;
+import io.cellgate.router.cluster.ReplicaCall;
+import io.cellgate.transport.protocol.PrepareVotes;
+import io.cellgate.transport.protocol.Reply;
+import io.cellgate.transport.protocol.Reply.Outcome;
+import io.cellgate.transport.protocol.Request;
+import java.util.List;
+
+/**
+ * Finds out from nearby replicas whether a transaction that blocks a read is committed, and tells
+ * the blocked replica. A replica applies only committed entries, so its record is as final as its
+ * primary's. A missing record proves nothing, and the read then waits for the RESOLVE entry. See
+ * journal/token-reads.md.
+ */
+public final class OutcomeLookup {
+  private final ClusterClient client;
+  private final Request.InDoubt inDoubt;
+  private final PrepareVotes votes;
+
+  public OutcomeLookup(ClusterClient client, Request.InDoubt inDoubt) {
+    this.client = client;
+    this.inDoubt = inDoubt;
+    this.votes = new PrepareVotes(inDoubt.participants());
+  }
+
+  public void start() {
+    votes.record(inDoubt.shard(), new Outcome(Outcome.State.PREPARED, inDoubt.preparePosition()));
+    ReplicaCall.Target target =
+        new ReplicaCall.Target(
+            inDoubt.position(), Request.ReadOptions.UNCHECKED, client.getLoop().nanoTime());
+    for (int shard : votes.getUndecidedShards()) {
+      new ReplicaCall(
+              client,
+              shard,
+              target,
+              0,
+              options -> new Request.GetOutcome(options, inDoubt.commitId()),
+              (reply, _) -> recordReply(shard, reply))
+          .start();
+    }
+  }
+
+  private void recordReply(int shard, Reply reply) {
+    if (votes.getDecision() != null || !(reply instanceof Outcome outcome)) {
+      return;
+    }
+    votes.record(shard, outcome);
+    if (votes.getDecision() instanceof Outcome(Outcome.State state, long commitPosition, _)
+        && state == Outcome.State.COMMITTED) {
+      client.getMonitor().getCounters().getCounter("router_commits_looked_up_total").increment();
+      List<NodeSpec> replicas = client.getMonitor().getTopology().getReplicas(inDoubt.shard());
+      int replicaIndex = replicas.stream().map(NodeSpec::id).toList().indexOf(inDoubt.nodeId());
+      client
+          .getLinks(inDoubt.shard())
+          .getLink(replicaIndex)
+          .send(new Request.Committed(inDoubt.commitId(), commitPosition));
+    }
+  }
+}

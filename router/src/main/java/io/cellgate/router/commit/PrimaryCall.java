@@ -1,0 +1,166 @@
+package io.cellgate.router.commit;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.runtime.Callback;
+import io.cellgate.core.shard.ShardRequest;
+import io.cellgate.router.cluster.ClusterClient;
+import io.cellgate.transport.protocol.NodeLink;
+import io.cellgate.transport.protocol.Reply;
+import io.cellgate.transport.protocol.Reply.Outcome;
+import io.cellgate.transport.protocol.Request;
+import io.cellgate.transport.protocol.TransactionId;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One Execute request. Until the transaction has state on the shard, it follows the primary through
+ * a failover. Its reply is {@link Reply.Executed}, a committed {@link Outcome} or {@link
+ * Reply.Failed}.
+ */
+final class PrimaryCall {
+  /** How long a statement waits for an election. */
+  private static final long TIMEOUT_NANOS = SECONDS.toNanos(5);
+
+  /** A request that was pending for this long may have waited for a lock, not for an election. */
+  private static final long LONG_ATTEMPT_NANOS = SECONDS.toNanos(1);
+
+  /** The time that a failover gets after such a request. */
+  private static final long MIN_FAILOVER_NANOS = SECONDS.toNanos(3);
+
+  static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(20);
+
+  /** Larger requests wait for a full connection, whose overflow would end all its transactions. */
+  private static final int MAX_SMALL_ARGUMENT_BYTES = 64 << 10;
+
+  private static final long WRITABLE_POLL_NANOS = MILLISECONDS.toNanos(2);
+
+  private final ClusterClient client;
+  private final PrimaryTransaction transaction;
+  private final Participant participant;
+  private final boolean commits;
+  private final Function<@Nullable TransactionId, Request.Execute> createRequest;
+  private final Consumer<Reply> callback;
+  private @Nullable Long deadlineNanoTime;
+  private boolean isDeadlineExtended;
+
+  PrimaryCall(
+      ClusterClient client,
+      PrimaryTransaction transaction,
+      Participant participant,
+      boolean commits,
+      Function<@Nullable TransactionId, Request.Execute> createRequest,
+      Consumer<Reply> callback) {
+    this.client = client;
+    this.transaction = transaction;
+    this.participant = participant;
+    this.commits = commits;
+    this.createRequest = createRequest;
+    this.callback = callback;
+  }
+
+  void send() {
+    if (!transaction.isActive()) {
+      callback.accept(new Reply.Failed(ClusterClient.createInterruptedError()));
+      return;
+    }
+    NodeLink link =
+        participant.opened ? participant.link : client.getLinks(participant.shard).findPrimary();
+    if (link == null) {
+      retryOrFail();
+      return;
+    }
+    participant.link = link;
+    TransactionId commitId = commits ? client.createId() : null;
+    Request.Execute request = createRequest.apply(commitId);
+    if (isLarge(request) && !link.isWritable()) {
+      waitForConnection();
+      return;
+    }
+    long sendNanoTime = client.getLoop().nanoTime();
+    link.call(
+        request,
+        reply -> {
+          if (!(reply instanceof Reply.Unavailable(boolean mayHaveEffect))) {
+            callback.accept(reply);
+            return;
+          }
+          extendDeadline(sendNanoTime);
+          if (mayHaveEffect && commitId != null) {
+            new CommitDriver(
+                    client,
+                    commitId,
+                    List.of(participant.shard),
+                    Callback.<Outcome>of(callback::accept, this::onNotCommitted))
+                .queryStatus();
+          } else {
+            retryOrFail();
+          }
+        });
+  }
+
+  /** Extends it only once, because a request to a silent primary is also pending for long. */
+  private void extendDeadline(long sendNanoTime) {
+    long now = client.getLoop().nanoTime();
+    if (deadlineNanoTime != null
+        && !isDeadlineExtended
+        && now - sendNanoTime >= LONG_ATTEMPT_NANOS
+        && deadlineNanoTime - now < MIN_FAILOVER_NANOS) {
+      isDeadlineExtended = true;
+      deadlineNanoTime = now + MIN_FAILOVER_NANOS;
+    }
+  }
+
+  private static boolean isLarge(Request.Execute request) {
+    ShardRequest work = request.work();
+    return work != null && work.arguments().length > MAX_SMALL_ARGUMENT_BYTES;
+  }
+
+  private void waitForConnection() {
+    retryUntilTimeout(
+        WRITABLE_POLL_NANOS,
+        ClusterError.OVERLOADED,
+        "has more requests from this router than the network carries");
+  }
+
+  private void onNotCommitted(DatabaseException error) {
+    if (error.hasCode(ClusterError.CONFLICT)) {
+      retryOrFail();
+    } else {
+      callback.accept(new Reply.Failed(error));
+    }
+  }
+
+  private void retryOrFail() {
+    if (participant.opened) {
+      callback.accept(
+          new Reply.Failed(
+              ClusterError.CONFLICT,
+              "Rolled back: the primary of shard "
+                  + participant.shard
+                  + " failed or moved; try restarting transaction"));
+    } else {
+      retryUntilTimeout(RETRY_DELAY_NANOS, ClusterError.NO_PRIMARY, "has no reachable primary");
+    }
+  }
+
+  private void retryUntilTimeout(long delayNanos, ClusterError timeoutError, String cause) {
+    long now = client.getLoop().nanoTime();
+    if (deadlineNanoTime == null) {
+      deadlineNanoTime = now + TIMEOUT_NANOS;
+    }
+    if (now - deadlineNanoTime > 0) {
+      callback.accept(
+          new Reply.Failed(
+              timeoutError,
+              "Refused: shard " + participant.shard + " " + cause + "; nothing was written"));
+    } else {
+      client.getLoop().schedule(delayNanos, this::send);
+    }
+  }
+}

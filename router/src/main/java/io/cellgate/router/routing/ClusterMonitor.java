@@ -1,0 +1,249 @@
+package io.cellgate.router.routing;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.cellgate.core.position.PositionClock;
+import io.cellgate.core.runtime.Counters;
+import io.cellgate.core.runtime.EventLoop;
+import io.cellgate.core.topology.NodeSpec;
+import io.cellgate.core.topology.RouterSpec;
+import io.cellgate.core.topology.Topology;
+import io.cellgate.router.routing.ShardRoute.Rank;
+import io.cellgate.transport.Network;
+import io.cellgate.transport.protocol.ReplicaReport;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A router's knowledge of the cluster: each shard's route, and the site cut. It runs on one event
+ * loop, and any thread can read its results. Errors here cause refusals, never wrong answers.
+ */
+public final class ClusterMonitor {
+  /** Long enough for a failover, and short enough for other shards to stay within 5 s. */
+  private static final long MAX_HOLD_BACK_NANOS = MILLISECONDS.toNanos(3500);
+
+  private static final long UPDATE_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
+
+  /** Trackers publish only new reports, so a starting router learns of the replicas one by one. */
+  private static final long FIRST_REPORTS_NANOS = MILLISECONDS.toNanos(1000);
+
+  private static final long MIN_PAUSE_NANOS = MILLISECONDS.toNanos(1000);
+
+  private static final int UPDATES_PER_BROADCAST = 25;
+
+  /** Runs on the monitor's loop when a silent primary has a successor. */
+  @FunctionalInterface
+  public interface FailoverListener {
+    void onPrimaryReplaced(int shard, int replicaIndex);
+  }
+
+  private final Topology topology;
+  private final RouterSpec spec;
+  private final EventLoop loop;
+  private final PositionClock clock;
+  private final Counters counters;
+  private final List<ShardHealth> shards;
+  private final int[] replicaIndexByNode;
+  private final @Nullable SiteTracker tracker;
+  private final List<FailoverListener> failoverListeners = new CopyOnWriteArrayList<>();
+  private final RecoveryDetector recoveryDetector;
+  private final CutDelayLog delayLog = new CutDelayLog();
+  private long updateCount;
+  private long lastUpdateNanoTime;
+  private long firstReportNanoTime;
+  private volatile List<ShardRoute> routes;
+  private volatile long siteCut;
+  private volatile boolean hasAllReports;
+  private volatile boolean isRecovering;
+  private volatile long resolveDelayNanos;
+
+  public ClusterMonitor(
+      Topology topology,
+      RouterSpec spec,
+      EventLoop loop,
+      Network network,
+      PositionClock clock,
+      Counters counters) {
+    this.topology = topology;
+    this.spec = spec;
+    this.loop = loop;
+    this.clock = clock;
+    this.counters = counters;
+    this.shards =
+        IntStream.range(0, topology.getShardCount())
+            .mapToObj(
+                shard -> new ShardHealth(topology.getReplicas(shard), spec.site(), loop.nanoTime()))
+            .toList();
+    this.replicaIndexByNode =
+        topology.getNodes().stream()
+            .mapToInt(node -> topology.getReplicas(node.shard()).indexOf(node))
+            .toArray();
+    this.routes = computeRoutes();
+    this.recoveryDetector = new RecoveryDetector(topology, spec.site(), loop.nanoTime());
+    this.tracker =
+        topology.getTrackers(spec.site()).contains(spec)
+            ? new SiteTracker(topology, spec.site(), loop, network, clock, this::recordReport)
+            : null;
+    for (String site : topology.getSites()) {
+      for (RouterSpec other : topology.getTrackers(site)) {
+        if (!other.equals(spec)) {
+          var _ =
+              new Subscription(
+                  other.id(),
+                  loop,
+                  network,
+                  batch -> SiteTracker.readBatch(batch, clock, this::recordReport),
+                  () -> {});
+        }
+      }
+    }
+    loop.schedule(UPDATE_INTERVAL_NANOS, this::updateRoutes);
+  }
+
+  public RouterStatus getStatus() {
+    long cut = siteCut;
+    List<RouterStatus.Shard> statuses =
+        routes.stream()
+            .map(route ->
+                new RouterStatus.Shard(
+                    route.primaryIndex(),
+                    route.replicas().stream().map(ShardRoute.Replica::closedPosition).toList()))
+            .toList();
+    List<String> avoidedReplicaIds =
+        IntStream.range(0, replicaIndexByNode.length)
+            .filter(this::isAvoidedLocalReplica)
+            .mapToObj(nodeIndex -> topology.getNodes().get(nodeIndex).id())
+            .toList();
+    return new RouterStatus(cut, clock.getPosition() - cut, statuses, avoidedReplicaIds);
+  }
+
+  /** Injects a fault: RESOLVE follows a decision only after {@code delayNanos}. 0 removes it. */
+  public void setResolveDelay(long delayNanos) {
+    resolveDelayNanos = delayNanos;
+  }
+
+  public void addFailoverListener(FailoverListener listener) {
+    failoverListeners.add(listener);
+  }
+
+  public long getResolveDelayNanos() {
+    return resolveDelayNanos;
+  }
+
+  /** Returns the highest cut that this site reads without waiting. It never decreases. */
+  public long getSiteCut() {
+    return siteCut;
+  }
+
+  /** Returns whether reports have arrived for so long that every running replica has sent one. */
+  public boolean hasAllReports() {
+    return hasAllReports;
+  }
+
+  public boolean isRecovering() {
+    return isRecovering;
+  }
+
+  public ShardRoute getRoute(int shard) {
+    return routes.get(shard);
+  }
+
+  public Topology getTopology() {
+    return topology;
+  }
+
+  public String getSite() {
+    return spec.site();
+  }
+
+  public PositionClock getClock() {
+    return clock;
+  }
+
+  public Counters getCounters() {
+    return counters;
+  }
+
+  private boolean isAvoidedLocalReplica(int nodeIndex) {
+    NodeSpec node = topology.getNodes().get(nodeIndex);
+    Rank rank = getRoute(node.shard()).replicas().get(replicaIndexByNode[nodeIndex]).rankIfBehind();
+    return node.site().equals(spec.site()) && !rank.isBetterThan(Rank.LAGGING);
+  }
+
+  private void recordReport(int nodeIndex, ReplicaReport report) {
+    shards
+        .get(topology.getNodes().get(nodeIndex).shard())
+        .record(replicaIndexByNode[nodeIndex], report, loop.nanoTime());
+  }
+
+  private void updateRoutes() {
+    loop.schedule(UPDATE_INTERVAL_NANOS, this::updateRoutes);
+    updateHasAllReports();
+    routes = computeRoutes();
+    siteCut = computeSiteCut();
+    isRecovering = recoveryDetector.checkRecovery(routes, loop.nanoTime());
+    reportFailovers();
+    if (tracker != null) {
+      tracker.publish();
+      if (updateCount++ % UPDATES_PER_BROADCAST == 0) {
+        tracker.broadcastProgress(
+            shards.stream().mapToLong(ShardHealth::getResolvedOnAnyReplica).min().orElseThrow());
+      }
+    }
+  }
+
+  /**
+   * After a pause of this process every replica looks unresponsive, so it starts again as a new
+   * router.
+   */
+  private void updateHasAllReports() {
+    long now = loop.nanoTime();
+    if (siteCut == 0 || now - lastUpdateNanoTime > MIN_PAUSE_NANOS) {
+      firstReportNanoTime = now;
+    }
+    lastUpdateNanoTime = now;
+    hasAllReports = now - firstReportNanoTime >= FIRST_REPORTS_NANOS;
+  }
+
+  private void reportFailovers() {
+    long now = loop.nanoTime();
+    for (int shard = 0; shard < shards.size(); shard++) {
+      int replicaIndex = shards.get(shard).pollReplacedPrimary(getRoute(shard), now);
+      if (replicaIndex >= 0) {
+        for (FailoverListener listener : failoverListeners) {
+          listener.onPrimaryReplaced(shard, replicaIndex);
+        }
+      }
+    }
+  }
+
+  private List<ShardRoute> computeRoutes() {
+    long now = loop.nanoTime();
+    return shards.stream().map(shard -> shard.computeRoute(now)).toList();
+  }
+
+  private long computeSiteCut() {
+    // Measured from the leading shard, not the clock: a site that is cut off keeps its last cut.
+    long leadingPosition =
+        shards.stream().mapToLong(ShardHealth::getClosedPosition).max().orElseThrow();
+    long lowestAllowed = leadingPosition - MAX_HOLD_BACK_NANOS;
+    long cut = leadingPosition;
+    int slowestShard = 0;
+    for (int shard = 0; shard < shards.size(); shard++) {
+      ShardHealth health = shards.get(shard);
+      long position =
+          health.getResolvedPosition() >= lowestAllowed
+              ? health.getResolvedPosition()
+              : health.getClosedPosition();
+      if (position >= lowestAllowed && position < cut) {
+        cut = position;
+        slowestShard = shard;
+      }
+    }
+    delayLog.recordDelay(
+        slowestShard, leadingPosition - cut, shards.get(slowestShard).getClosedPosition() - cut);
+    return Math.max(siteCut, cut);
+  }
+}

@@ -1,0 +1,45 @@
+package io.cellgate.router.routing;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Logs the shard that delayed the site cut most, since one slow shard makes every read staler. */
+final class CutDelayLog {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CutDelayLog.class);
+  private static final long MIN_LOGGED_DELAY_NANOS = MILLISECONDS.toNanos(300);
+
+  /** About one second of the monitor's updates. */
+  private static final int SAMPLES_PER_PERIOD = 50;
+
+  private int sampleCount;
+  private int slowestShard;
+  private long maxDelayNanos;
+  private long inDoubtNanosAtMax;
+
+  /**
+   * Records that {@code shard} keeps the site cut {@code delayNanos} below the leading shard.
+   *
+   * @param inDoubtNanos the part of {@code delayNanos} that is due to an undecided transaction
+   */
+  void recordDelay(int shard, long delayNanos, long inDoubtNanos) {
+    if (delayNanos > maxDelayNanos) {
+      slowestShard = shard;
+      maxDelayNanos = delayNanos;
+      inDoubtNanosAtMax = inDoubtNanos;
+    }
+    if (++sampleCount == SAMPLES_PER_PERIOD) {
+      if (maxDelayNanos >= MIN_LOGGED_DELAY_NANOS) {
+        LOGGER.info(
+            "Shard {} delayed the site cut by {} ms, {} ms of it for an undecided transaction",
+            slowestShard,
+            NANOSECONDS.toMillis(maxDelayNanos),
+            NANOSECONDS.toMillis(inDoubtNanosAtMax));
+      }
+      sampleCount = 0;
+      maxDelayNanos = 0;
+    }
+  }
+}

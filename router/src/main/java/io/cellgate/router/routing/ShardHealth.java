@@ -1,0 +1,180 @@
+package io.cellgate.router.routing;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.cellgate.core.topology.NodeSpec;
+import io.cellgate.router.routing.ShardRoute.Rank;
+import io.cellgate.transport.Connection;
+import io.cellgate.transport.protocol.ReplicaReport;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Turns the reports of one shard's replicas into its route and its limit on the site cut. */
+final class ShardHealth {
+  /** Nodes report at least every 200 ms, and to each tracker at least every 300 ms. */
+  private static final long UNRESPONSIVE_AFTER_NANOS = MILLISECONDS.toNanos(400);
+
+  private static final long LAG_THRESHOLD_NANOS = MILLISECONDS.toNanos(150);
+
+  /** After a failover every follower is briefly far behind, which must not send reads elsewhere. */
+  private static final long LAG_GRACE_NANOS = MILLISECONDS.toNanos(200);
+
+  /**
+   * A site's only replica hands the primary role on within this time, so it keeps the site's reads.
+   */
+  private static final long ONLY_REPLICA_PRIMARY_GRACE_NANOS = SECONDS.toNanos(5);
+
+  private static final class ReplicaState {
+    final boolean local;
+    ReplicaReport report = ReplicaReport.DOWN;
+    boolean reportedDown;
+    boolean isReportedPrimary;
+    long reportNanoTime;
+    long lastCurrentNanoTime;
+    long primaryGraceEndNanoTime;
+
+    ReplicaState(boolean local, long nanoTime) {
+      this.local = local;
+      this.reportNanoTime = nanoTime;
+      this.lastCurrentNanoTime = nanoTime;
+      this.primaryGraceEndNanoTime = nanoTime;
+    }
+  }
+
+  private final List<ReplicaState> replicas;
+  private final boolean hasOneLocalReplica;
+  private long closedPosition;
+  private long resolvedPosition;
+  private long resolvedOnAnyReplica;
+
+  ShardHealth(List<NodeSpec> specs, String site, long nanoTime) {
+    replicas =
+        specs.stream().map(spec -> new ReplicaState(spec.site().equals(site), nanoTime)).toList();
+    hasOneLocalReplica = replicas.stream().filter(replica -> replica.local).count() == 1;
+  }
+
+  void record(int replicaIndex, ReplicaReport report, long nanoTime) {
+    ReplicaState replica = replicas.get(replicaIndex);
+    // With two trackers, the slower one repeats older reports, or has lost its own connection.
+    if (report.closedPosition() < replica.report.closedPosition()
+        && nanoTime - replica.reportNanoTime < LAG_GRACE_NANOS) {
+      return;
+    }
+    replica.report = report;
+    replica.reportedDown = report.equals(ReplicaReport.DOWN);
+    replica.isReportedPrimary = report.primaryIndex() == replicaIndex;
+    replica.reportNanoTime = nanoTime;
+    resolvedOnAnyReplica = Math.max(resolvedOnAnyReplica, report.resolvedPosition());
+  }
+
+  /** Returns the highest closed position among the replicas that would serve this site's reads. */
+  long getClosedPosition() {
+    return closedPosition;
+  }
+
+  /** Returns the highest cut that those replicas serve without any wait. */
+  long getResolvedPosition() {
+    return resolvedPosition;
+  }
+
+  long getResolvedOnAnyReplica() {
+    return resolvedOnAnyReplica;
+  }
+
+  ShardRoute computeRoute(long now) {
+    long term = -1;
+    int primaryIndex = -1;
+    long highestClosed = 0;
+    for (ReplicaState replica : replicas) {
+      ReplicaReport report = replica.report;
+      if (now - replica.reportNanoTime < UNRESPONSIVE_AFTER_NANOS) {
+        highestClosed = Math.max(highestClosed, report.closedPosition());
+        if (report.term() > term || (report.term() == term && primaryIndex < 0)) {
+          term = report.term();
+          primaryIndex = report.primaryIndex();
+        }
+      }
+    }
+    List<ShardRoute.Replica> ranked = new ArrayList<>(replicas.size());
+    for (int index = 0; index < replicas.size(); index++) {
+      ReplicaState replica = replicas.get(index);
+      if (highestClosed - replica.report.closedPosition() <= LAG_THRESHOLD_NANOS) {
+        replica.lastCurrentNanoTime = now;
+      }
+      if (hasOneLocalReplica
+          && replica.local
+          && index != primaryIndex
+          && replica.report.readable()) {
+        replica.primaryGraceEndNanoTime = now + ONLY_REPLICA_PRIMARY_GRACE_NANOS;
+      }
+      ranked.add(
+          rankReplica(
+              replica, index == primaryIndex && now - replica.primaryGraceEndNanoTime >= 0, now));
+    }
+    if (!updatePositions(ranked, Rank.LOCAL_REPLICA_AFTER_WAIT)) {
+      updatePositions(ranked, Rank.REMOTE_PRIMARY);
+    }
+    return new ShardRoute(
+        primaryIndex >= 0 && isDown(replicas.get(primaryIndex), now) ? -1 : primaryIndex, ranked);
+  }
+
+  /**
+   * Returns the index of a replica that went silent as the primary and has a successor in {@code
+   * route}, or -1. Each such replica is returned once.
+   */
+  int pollReplacedPrimary(ShardRoute route, long now) {
+    for (int index = 0; index < replicas.size() && route.primaryIndex() >= 0; index++) {
+      ReplicaState replica = replicas.get(index);
+      if (replica.isReportedPrimary
+          && now - replica.reportNanoTime >= UNRESPONSIVE_AFTER_NANOS
+          && replica.report.term() < replicas.get(route.primaryIndex()).report.term()) {
+        replica.isReportedPrimary = false;
+        return index;
+      }
+    }
+    return -1;
+  }
+
+  private static boolean isDown(ReplicaState replica, long now) {
+    // The tracker repeats DOWN at each reconnection, so an old one only means that it is gone too.
+    return replica.reportedDown && now - replica.reportNanoTime < UNRESPONSIVE_AFTER_NANOS;
+  }
+
+  private static ShardRoute.Replica rankReplica(ReplicaState replica, boolean primary, long now) {
+    long unresponsiveNanos = now - replica.reportNanoTime;
+    long position = replica.report.closedPosition();
+    if (!replica.report.readable() || unresponsiveNanos > Connection.LIVENESS_TIMEOUT_NANOS) {
+      return ShardRoute.Replica.UNUSABLE;
+    }
+    if (unresponsiveNanos >= UNRESPONSIVE_AFTER_NANOS) {
+      return new ShardRoute.Replica(position, Rank.UNRESPONSIVE, Rank.UNRESPONSIVE);
+    }
+    if (primary) {
+      Rank rank = replica.local ? Rank.LOCAL_PRIMARY : Rank.REMOTE_PRIMARY;
+      return new ShardRoute.Replica(position, rank, rank);
+    }
+    Rank rankIfCurrent =
+        replica.local ? Rank.LOCAL_REPLICA_AFTER_WAIT : Rank.REMOTE_REPLICA_AFTER_WAIT;
+    return new ShardRoute.Replica(
+        position,
+        replica.local ? Rank.LOCAL_REPLICA : Rank.REMOTE_REPLICA,
+        now - replica.lastCurrentNanoTime > LAG_GRACE_NANOS ? Rank.LAGGING : rankIfCurrent);
+  }
+
+  /**
+   * Takes the positions from the replicas ranked up to {@code worstRank}; false if there is none.
+   */
+  private boolean updatePositions(List<ShardRoute.Replica> ranked, Rank worstRank) {
+    boolean found = false;
+    for (int index = 0; index < replicas.size(); index++) {
+      if (!worstRank.isBetterThan(ranked.get(index).rankIfBehind())) {
+        found = true;
+        closedPosition = Math.max(closedPosition, replicas.get(index).report.closedPosition());
+        resolvedPosition =
+            Math.max(resolvedPosition, replicas.get(index).report.resolvedPosition());
+      }
+    }
+    return found;
+  }
+}

@@ -1,0 +1,41 @@
+package io.cellgate.router.routing;
+
+import java.util.List;
+
+/**
+ * Where one shard's requests should go, as seen from this router's site. Immutable.
+ *
+ * @param primaryIndex an index into {@code replicas}, or -1
+ */
+public record ShardRoute(int primaryIndex, List<Replica> replicas) {
+  /** What a read at some cut would cost on a replica, best first. */
+  public enum Rank {
+    LOCAL_REPLICA,
+    LOCAL_REPLICA_AFTER_WAIT,
+    LOCAL_PRIMARY,
+    REMOTE_REPLICA,
+    REMOTE_REPLICA_AFTER_WAIT,
+    REMOTE_PRIMARY,
+    LAGGING,
+    UNRESPONSIVE,
+    UNUSABLE;
+
+    public boolean isPrimary() {
+      return this == LOCAL_PRIMARY || this == REMOTE_PRIMARY;
+    }
+
+    public boolean isBetterThan(Rank other) {
+      return compareTo(other) < 0;
+    }
+  }
+
+  /** A replica's rank for cuts up to {@code closedPosition}, and for those above it. */
+  public record Replica(long closedPosition, Rank rankIfReached, Rank rankIfBehind) {
+    public static final Replica UNUSABLE = new Replica(0, Rank.UNUSABLE, Rank.UNUSABLE);
+  }
+
+  public Rank getRank(int replicaIndex, long position) {
+    Replica replica = replicas.get(replicaIndex);
+    return position <= replica.closedPosition() ? replica.rankIfReached() : replica.rankIfBehind();
+  }
+}

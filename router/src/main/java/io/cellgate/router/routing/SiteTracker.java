@@ -1,0 +1,107 @@
+package io.cellgate.router.routing;
+
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.position.PositionClock;
+import io.cellgate.core.runtime.EventLoop;
+import io.cellgate.core.topology.NodeSpec;
+import io.cellgate.core.topology.Topology;
+import io.cellgate.transport.Connection;
+import io.cellgate.transport.Network;
+import io.cellgate.transport.Service;
+import io.cellgate.transport.protocol.ReplicaReport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * The tracker role: collects the reports of one site's nodes and republishes them in batches, so
+ * that a node reports to two routers instead of all. It keeps only soft state.
+ */
+final class SiteTracker {
+  /** Receives the report of the node at {@code nodeIndex} in the topology. */
+  @FunctionalInterface
+  interface ReportListener {
+    void onReport(int nodeIndex, ReplicaReport report);
+  }
+
+  private final PositionClock clock;
+  private final List<Subscription> nodes = new ArrayList<>();
+  private final List<Connection> subscribers = new ArrayList<>();
+  private final ByteWriter unpublished = new ByteWriter();
+
+  SiteTracker(
+      Topology topology,
+      String site,
+      EventLoop loop,
+      Network network,
+      PositionClock clock,
+      ReportListener listener) {
+    this.clock = clock;
+    for (int index = 0; index < topology.getNodes().size(); index++) {
+      NodeSpec node = topology.getNodes().get(index);
+      if (node.site().equals(site)) {
+        int nodeIndex = index;
+        Consumer<ReplicaReport> onReport =
+            report -> {
+              report.writeTo(unpublished.writeVarInt(nodeIndex));
+              listener.onReport(nodeIndex, report);
+            };
+        nodes.add(
+            new Subscription(
+                node.id(),
+                loop,
+                network,
+                message -> {
+                  clock.observe(message.readLong());
+                  onReport.accept(ReplicaReport.readFrom(message));
+                },
+                () -> onReport.accept(ReplicaReport.DOWN)));
+      }
+    }
+    network.listen(Service.TRACKING, this::acceptSubscriber);
+  }
+
+  /** Decodes a batch that {@link #publish} sent. */
+  static void readBatch(ByteReader batch, PositionClock clock, ReportListener listener) {
+    clock.observe(batch.readLong());
+    while (batch.getRemaining() > 0) {
+      listener.onReport(batch.readVarInt(), ReplicaReport.readFrom(batch));
+    }
+  }
+
+  void publish() {
+    if (unpublished.getSize() == 0) {
+      return;
+    }
+    for (Connection subscriber : subscribers) {
+      if (subscriber.isWritable()) {
+        subscriber.send(writer ->
+            writer
+                .writeLong(clock.getPosition())
+                .writeRaw(unpublished.getBuffer(), 0, unpublished.getSize()));
+      }
+    }
+    unpublished.truncate(0);
+  }
+
+  /** Keeps the shards' clocks together, and tells them which outcomes no one needs any more. */
+  void broadcastProgress(long resolvedEverywhere) {
+    for (Subscription node : nodes) {
+      node.send(writer -> writer.writeLong(clock.getPosition()).writeLong(resolvedEverywhere));
+    }
+  }
+
+  private Connection.Handler acceptSubscriber(Connection subscriber) {
+    subscribers.add(subscriber);
+    return new Connection.Handler() {
+      @Override
+      public void onMessage(ByteReader message) {}
+
+      @Override
+      public void onClose() {
+        subscribers.remove(subscriber);
+      }
+    };
+  }
+}

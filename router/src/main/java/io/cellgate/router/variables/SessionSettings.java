@@ -1,0 +1,105 @@
+package io.cellgate.router.variables;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.cellgate.router.variables.SystemVariables.Definition;
+import io.cellgate.sql.type.Collation;
+import io.cellgate.sql.type.Values;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The system variables of a session, with those that statements need parsed in advance. Immutable,
+ * so a SET applies wholly or not at all, and sessions share the defaults.
+ */
+public final class SessionSettings {
+  public final boolean isAutocommit;
+  public final boolean isReadOnly;
+  public final boolean readsPrimaries;
+  public final boolean keepsZeroAutoIncrement;
+  public final long maxStalenessNanos;
+  public final long lockWaitTimeoutNanos;
+  public final long selectTimeoutNanos;
+  public final long statementTimeoutNanos;
+  public final long selectLimit;
+  public final Collation connectionCollation;
+  private final SystemVariables variables;
+  private final Map<String, @Nullable Object> changedValues;
+
+  public SessionSettings(SystemVariables variables) {
+    this(variables, new HashMap<>());
+  }
+
+  private SessionSettings(SystemVariables variables, Map<String, @Nullable Object> changedValues) {
+    this.variables = variables;
+    this.changedValues = changedValues;
+    isAutocommit = getLong(SystemVariables.AUTOCOMMIT) != 0;
+    isReadOnly = getLong(SystemVariables.TRANSACTION_READ_ONLY) != 0;
+    readsPrimaries = getText(SystemVariables.READ_MODE).equals("primary");
+    keepsZeroAutoIncrement =
+        getText(SystemVariables.SQL_MODE).contains(VariableValues.NO_AUTO_VALUE_ON_ZERO);
+    maxStalenessNanos = VariableValues.parseDurationNanos(getText(SystemVariables.MAX_STALENESS));
+    lockWaitTimeoutNanos = SECONDS.toNanos(getLong(SystemVariables.LOCK_WAIT_TIMEOUT));
+    selectTimeoutNanos = MILLISECONDS.toNanos(getLong(SystemVariables.MAX_EXECUTION_TIME));
+    statementTimeoutNanos =
+        VariableValues.parseDurationNanos(getText(SystemVariables.MAX_STATEMENT_TIME) + "s");
+    selectLimit = getLong(SystemVariables.SELECT_LIMIT);
+    connectionCollation = Collation.forName(getText(SystemVariables.COLLATION_CONNECTION));
+  }
+
+  public SystemVariables getVariables() {
+    return variables;
+  }
+
+  public @Nullable Object getValue(String name) {
+    Definition definition = variables.getDefinition(name);
+    return changedValues.getOrDefault(definition.name(), definition.defaultValue());
+  }
+
+  /** Returns the value as SHOW VARIABLES and session tracking print it. */
+  public String formatValue(String name) {
+    Object value = getValue(name);
+    if (variables.getDefinition(name).isBoolean()) {
+      return Values.isTrue(value) ? "ON" : "OFF";
+    }
+    return Objects.toString(value, "");
+  }
+
+  /** Returns these settings with {@code values}, whose names and values are canonical. */
+  SessionSettings withValues(Map<String, @Nullable Object> values) {
+    if (values.isEmpty()) {
+      return this;
+    }
+    Map<String, @Nullable Object> merged = new HashMap<>(changedValues);
+    merged.putAll(values);
+    return new SessionSettings(variables, merged);
+  }
+
+  public boolean isTracked(String name) {
+    return VariableValues.splitList(getText(SystemVariables.TRACKED_VARIABLES))
+        .anyMatch(tracked -> tracked.equals("*") || tracked.equalsIgnoreCase(name));
+  }
+
+  /** Returns whether both checks are off, which is how a dump file starts. */
+  public boolean isRestoringDump() {
+    return getLong(SystemVariables.UNIQUE_CHECKS) == 0
+        && getLong(SystemVariables.FOREIGN_KEY_CHECKS) == 0;
+  }
+
+  public Duration getIdleTimeout() {
+    return Duration.ofSeconds(getLong(SystemVariables.WAIT_TIMEOUT));
+  }
+
+  private long getLong(String name) {
+    return (Long) requireNonNull(getValue(name));
+  }
+
+  private String getText(String name) {
+    return (String) requireNonNull(getValue(name));
+  }
+}

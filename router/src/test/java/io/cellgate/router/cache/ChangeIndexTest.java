@@ -1,0 +1,81 @@
+package io.cellgate.router.cache;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellgate.transport.protocol.KeyChange;
+import io.cellgate.transport.protocol.Reply;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ChangeIndexTest {
+  private static final int KEY_HASH = 5;
+
+  private final ChangeIndex index = new ChangeIndex(2, 1024, 2);
+
+  @Test
+  void changeAboveTheSiteCutInvalidatesOnlyResultsThatItSeparates() {
+    addChanges(0, 300, 100, List.of(new KeyChange(KEY_HASH, 200)));
+    assertThat(mayHaveChanged(50, 199)).isFalse();
+    assertThat(mayHaveChanged(200, 300)).isFalse();
+    assertThat(mayHaveChanged(199, 200)).isTrue();
+    assertThat(mayHaveChanged(200, 199)).isTrue();
+  }
+
+  @Test
+  void changeOutlivesLaterRefreshes() {
+    addChanges(0, 300, 100, List.of(new KeyChange(KEY_HASH, 200)));
+    addChanges(300, 400, 150, List.of());
+    assertThat(mayHaveChanged(199, 400)).isTrue();
+    addChanges(400, 500, 350, List.of());
+    assertThat(mayHaveChanged(199, 400)).isTrue();
+    assertThat(index.getWindow(0).start()).isZero();
+  }
+
+  @Test
+  void keepsEveryChangeOfLongList() {
+    addChanges(
+        0, 300, 100, IntStream.range(0, 1000).mapToObj(hash -> new KeyChange(hash, 200)).toList());
+    assertThat(IntStream.range(0, 1000))
+        .allMatch(hash -> index.mayHaveChanged(0, index.getWindow(0), hash, 100, 300));
+  }
+
+  @Test
+  void permitsOneRefreshOfShardAtOnce() {
+    index.recordRead(0);
+    assertThat(index.tryStartRefresh(0)).isFalse();
+    index.recordRead(0);
+    assertThat(index.tryStartRefresh(0)).isTrue();
+    index.recordRead(0);
+    index.recordRead(0);
+    assertThat(index.tryStartRefresh(0)).isFalse();
+    index.endRefresh(0);
+    assertThat(index.tryStartRefresh(0)).isTrue();
+  }
+
+  @Test
+  void readerOnAnotherThreadSeesEveryChangeOfItsWindow() {
+    addChanges(0, 1, 0, List.of(new KeyChange(KEY_HASH, 1)));
+    CompletableFuture<Void> writer =
+        CompletableFuture.runAsync(() -> {
+          for (long end = 2; end < 100_000; end++) {
+            addChanges(end - 1, end, end - end % 3, List.of(new KeyChange(KEY_HASH, end)));
+          }
+        });
+    while (!writer.isDone()) {
+      ChangeIndex.Window window = index.getWindow(0);
+      assertThat(index.mayHaveChanged(0, window, KEY_HASH, window.end() - 1, window.end()))
+          .isTrue();
+    }
+    writer.join();
+  }
+
+  private void addChanges(long start, long end, long siteCut, List<KeyChange> changes) {
+    index.addChanges(0, new Reply.Changes(start, end, 0, changes), siteCut, 0);
+  }
+
+  private boolean mayHaveChanged(long firstPosition, long secondPosition) {
+    return index.mayHaveChanged(0, index.getWindow(0), KEY_HASH, firstPosition, secondPosition);
+  }
+}

@@ -1,0 +1,64 @@
+package io.cellgate.router.routing;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellgate.core.topology.NodeSpec;
+import io.cellgate.router.routing.ShardRoute.Rank;
+import io.cellgate.transport.protocol.ReplicaReport;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class ShardHealthTest {
+  private static final List<NodeSpec> REPLICAS =
+      Stream.of("a0", "a1", "b0", "b1", "c0")
+          .map(id -> new NodeSpec(id, id.substring(0, 1), 0, "localhost", 0))
+          .toList();
+
+  @Test
+  void laggingOnlyReplicaIsLeftOutAfterAGracePeriod() {
+    ShardHealth health = new ShardHealth(REPLICAS, "c", 0);
+    recordReport(health, 0, 1000, 1000, 1000, 1000, 1000);
+    assertThat(recordReport(health, 100, 3000, 3000, 3000, 3000, 1000).getRank(4, toNanos(3000)))
+        .isEqualTo(Rank.LOCAL_REPLICA_AFTER_WAIT);
+    assertThat(health.getResolvedPosition()).isEqualTo(toNanos(1000));
+
+    ShardRoute route = recordReport(health, 300, 3200, 3200, 3200, 3200, 1000);
+    assertThat(route.getRank(4, toNanos(3200))).isEqualTo(Rank.LAGGING);
+    assertThat(route.getRank(2, toNanos(3200))).isEqualTo(Rank.REMOTE_REPLICA);
+    assertThat(health.getResolvedPosition()).isEqualTo(toNanos(3200));
+  }
+
+  @Test
+  void siteCutFollowsTheLocalReplicaNotThePrimary() {
+    ShardHealth health = new ShardHealth(REPLICAS, "a", 0);
+    ShardRoute route = recordReport(health, 0, 1020, 1000, 1000, 1000, 1000);
+    assertThat(route.primaryIndex()).isZero();
+    assertThat(route.getRank(0, 1)).isEqualTo(Rank.LOCAL_PRIMARY);
+    assertThat(health.getResolvedPosition()).isEqualTo(toNanos(1000));
+  }
+
+  @Test
+  void unresponsiveReplicasBecomeUnusableAndTheShardKeepsItsPosition() {
+    ShardHealth health = new ShardHealth(REPLICAS, "b", 0);
+    recordReport(health, 0, 1000, 1000, 1000, 1000, 1000);
+    assertThat(health.computeRoute(toNanos(500)).getRank(2, 1)).isEqualTo(Rank.UNRESPONSIVE);
+    ShardRoute route = health.computeRoute(toNanos(2500));
+    assertThat(route.getRank(2, 1)).isEqualTo(Rank.UNUSABLE);
+    assertThat(route.primaryIndex()).isEqualTo(-1);
+    assertThat(health.getResolvedPosition()).isEqualTo(toNanos(1000));
+  }
+
+  private static ShardRoute recordReport(ShardHealth health, long nowMillis, long... closedMillis) {
+    for (int index = 0; index < closedMillis.length; index++) {
+      long position = toNanos(closedMillis[index]);
+      health.record(index, new ReplicaReport(true, 1, 0, position, position), toNanos(nowMillis));
+    }
+    return health.computeRoute(toNanos(nowMillis));
+  }
+
+  private static long toNanos(long millis) {
+    return MILLISECONDS.toNanos(millis);
+  }
+}

@@ -1,0 +1,34 @@
+package io.cellgate.server.admin;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.cellgate.server.config.Faults;
+import io.cellgate.transport.netty.Peer;
+
+/**
+ * A JSON message on {@code Service.ADMIN}. Each is answered in order by an {@link AdminReply}. Any
+ * cluster member may ask for status; all else is for the operator only.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+@JsonSubTypes({
+  @JsonSubTypes.Type(AdminRequest.GetStatus.class),
+  @JsonSubTypes.Type(AdminRequest.SetFaults.class),
+  @JsonSubTypes.Type(AdminRequest.SetDraining.class),
+  @JsonSubTypes.Type(AdminRequest.SetAddress.class),
+  @JsonSubTypes.Type(AdminRequest.TransferPrimary.class),
+  @JsonSubTypes.Type(AdminRequest.AcceptDataLoss.class)
+})
+public sealed interface AdminRequest {
+  record GetStatus() implements AdminRequest {}
+
+  record SetFaults(Faults faults) implements AdminRequest {}
+
+  record SetDraining(boolean draining) implements AdminRequest {}
+
+  /** Announces a replaced node. It has no effect unless its generation is the highest known. */
+  record SetAddress(Peer peer) implements AdminRequest {}
+
+  record TransferPrimary(int replicaIndex) implements AdminRequest {}
+
+  record AcceptDataLoss() implements AdminRequest {}
+}

@@ -1,0 +1,173 @@
+package io.cellgate.server.admin;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cellgate.node.NodeStatus;
+import io.cellgate.server.CommandException;
+import io.cellgate.server.config.ClusterConfig;
+import io.cellgate.server.config.Faults;
+import io.cellgate.server.config.ProcessConfig;
+import io.cellgate.transport.netty.Credentials;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+
+/** Status, faults and operator commands for a running cluster. Calls block and are thread-safe. */
+public final class ClusterAdmin implements AutoCloseable {
+  private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(30);
+
+  private final ClusterConfig config;
+  private final AdminClient client;
+  private final boolean isOperator;
+
+  public ClusterAdmin(ClusterConfig config) {
+    this(config, config.createCredentials(Credentials.OPERATOR_ID));
+  }
+
+  /** Connects as {@code credentials}. A cluster process can only read status. */
+  public ClusterAdmin(ClusterConfig config, Credentials credentials) {
+    this.config = config;
+    this.client = new AdminClient(credentials);
+    this.isOperator = credentials.localId().equals(Credentials.OPERATOR_ID);
+  }
+
+  public ClusterStatus getStatus() {
+    Map<String, AdminReply> replies =
+        client.sendRequest(config.getProcessIds(), new AdminRequest.GetStatus());
+    return new StatusAssembler(config, replies, isOperator).assembleStatus();
+  }
+
+  /** Returns the status of those of {@code ids} that answer. */
+  public Map<String, ProcessStatus> getProcessStatuses(Collection<String> ids) {
+    Map<String, ProcessStatus> statuses = new LinkedHashMap<>();
+    client
+        .sendRequest(ids, new AdminRequest.GetStatus())
+        .forEach((id, reply) -> {
+          if (reply.status() != null) {
+            statuses.put(id, reply.status());
+          }
+        });
+    return statuses;
+  }
+
+  /** Sends {@code request} to {@code ids}, and returns the error of each process that failed. */
+  public Map<String, String> sendRequest(Collection<String> ids, AdminRequest request) {
+    Map<String, String> errors = new LinkedHashMap<>();
+    client
+        .sendRequest(ids, request)
+        .forEach((id, reply) -> {
+          if (reply.status() == null) {
+            errors.put(id, reply.error());
+          }
+        });
+    return errors;
+  }
+
+  /** Returns {@code errorsById} as one "id: error" line each. */
+  public static List<String> formatErrors(Map<String, String> errorsById) {
+    return errorsById.entrySet().stream()
+        .map(error -> error.getKey() + ": " + error.getValue())
+        .toList();
+  }
+
+  /** Waits until every shard has a primary and every running process serves. */
+  public void waitUntilServing(Duration timeout) {
+    Polling.waitUntilResolved(
+        "the cluster did not start serving", timeout, () -> getStatus().findProblems());
+  }
+
+  /** Cuts {@code site} off from the others. Clients and admin commands still reach it. */
+  public void partitionSite(String site) {
+    config.getProcessIds(site);
+    updateFaults(faults -> faults.withPartition(site));
+  }
+
+  /** Delays a node's apply, or a router's RESOLVE after PREPARE. */
+  public void setLag(String id, Duration delay) {
+    ProcessConfig process = config.getProcess(id);
+    updateFaults(faults -> faults.withLag(process.id(), delay));
+  }
+
+  /** Adds {@code delay} to each fsync of a node's log. */
+  public void setSyncDelay(String nodeId, Duration delay) {
+    ProcessConfig node = config.getNode(nodeId);
+    updateFaults(faults -> faults.withSyncDelay(node.id(), delay));
+  }
+
+  public void healFaults() {
+    updateFaults(_ -> Faults.NONE);
+  }
+
+  /** Makes {@code nodeId} its shard's primary. */
+  public void movePrimary(String nodeId) {
+    int shard = config.getNode(nodeId).shard();
+    List<String> replicaIds = config.getReplicaIds(shard);
+    Polling.waitUntilResolved(
+        nodeId + " did not become primary",
+        TRANSFER_TIMEOUT,
+        () -> {
+          AdminReply reply =
+              requireNonNull(
+                  client.sendRequest(List.of(nodeId), new AdminRequest.GetStatus()).get(nodeId));
+          ProcessStatus target = reply.status();
+          if (target == null || target.draining()) {
+            throw new CommandException(
+                nodeId
+                    + " cannot become primary: "
+                    + (target == null ? reply.error() : "it is drained"));
+          }
+          NodeStatus state = requireNonNull(target.server().node());
+          if (state.role() == NodeStatus.Role.PRIMARY) {
+            return List.of();
+          }
+          if (state.replication().primaryIndex() >= 0) {
+            sendRequest(
+                List.of(replicaIds.get(state.replication().primaryIndex())),
+                new AdminRequest.TransferPrimary(replicaIds.indexOf(nodeId)));
+          }
+          return List.of(
+              ("its role is " + state.role() + ". " + target.server().problem()).strip());
+        });
+  }
+
+  /** Waits until none of {@code ids} is a primary. */
+  public void waitUntilDrained(Collection<String> ids) {
+    Polling.waitUntilResolved(
+        "primaries did not move away",
+        TRANSFER_TIMEOUT,
+        () -> {
+          ClusterStatus status = getStatus();
+          return status.nodes().stream()
+              .filter(node -> ids.contains(node.id()) && node.process() != null)
+              .filter(node ->
+                  node.role() == ClusterStatus.Role.PRIMARY
+                      || status.findPrimary(node.shard()) == null)
+              .map(node -> "shard " + node.shard() + " has no primary other than " + node.id())
+              .toList();
+        });
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+
+  private synchronized void updateFaults(UnaryOperator<Faults> update) {
+    if (!config.getSettings().allowFaults()) {
+      throw new CommandException(
+          "fault injection is disabled: allow_faults is false in " + config.getFile());
+    }
+    Faults faults = update.apply(Faults.read(config));
+    faults.write(config);
+    List<String> ids = config.getProcessIds();
+    Map<String, String> errors = sendRequest(ids, new AdminRequest.SetFaults(faults));
+    if (errors.size() == ids.size() && !faults.equals(Faults.NONE)) {
+      Faults.NONE.write(config);
+      throw new CommandException(
+          "no process answered:" + Polling.formatProblems(formatErrors(errors)));
+    }
+  }
+}

@@ -1,0 +1,179 @@
+package io.cellgate.server.config;
+
+import io.cellgate.server.CommandException;
+import io.cellgate.transport.netty.Credentials;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
+import java.security.SecureRandom;
+import java.security.spec.ECGenParameterSpec;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
+import java.util.List;
+import java.util.stream.Stream;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x500.X500NameBuilder;
+import org.bouncycastle.asn1.x500.style.BCStyle;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.asn1.x9.X9ObjectIdentifiers;
+import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.PEMParser;
+import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
+import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
+import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+
+/** A cluster's certificate authority. It writes P-256 keys and certificates as PEM files. */
+public final class CertificateIssuer {
+  private static final Duration AUTHORITY_VALIDITY = Duration.ofDays(20 * 365);
+  private static final Duration CLOCK_SKEW_ALLOWANCE = Duration.ofDays(1);
+
+  private final ClusterConfig config;
+  private final Secrets secrets;
+
+  public CertificateIssuer(ClusterConfig config) {
+    this.config = config;
+    this.secrets = config.getSecrets();
+  }
+
+  /**
+   * Issues a certificate for the operator and each host that has none, creating the authority at
+   * first use, and returns their names.
+   *
+   * @param renew whether to replace existing host and operator certificates too
+   */
+  public List<String> issueCertificates(Duration validity, boolean renew) {
+    try {
+      boolean newAuthority = !Files.exists(secrets.getCertificateFile(Secrets.AUTHORITY_NAME));
+      if (newAuthority) {
+        createAuthority();
+      }
+      List<String> names =
+          Stream.concat(
+                  Stream.of(Credentials.OPERATOR_ID),
+                  config.getProcesses().stream().map(ProcessConfig::host))
+              .distinct()
+              .filter(
+                  name -> newAuthority || renew || !Files.exists(secrets.getCertificateFile(name)))
+              .toList();
+      for (String name : names) {
+        issueCertificate(name, validity);
+      }
+      return names;
+    } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
+      throw new CommandException(
+          "cannot issue certificates in " + secrets.directory() + ": " + e, e);
+    }
+  }
+
+  private void createAuthority()
+      throws IOException, GeneralSecurityException, OperatorCreationException {
+    KeyPair keys = generateKeyPair();
+    X500Name name = createName("cellgate " + config.getSettings().formatClusterId());
+    X509v3CertificateBuilder builder =
+        createBuilder(name, name, keys, AUTHORITY_VALIDITY)
+            .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+            .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
+    writeFiles(Secrets.AUTHORITY_NAME, builder, keys.getPrivate(), keys.getPrivate());
+  }
+
+  private void issueCertificate(String name, Duration validity)
+      throws IOException, GeneralSecurityException, OperatorCreationException {
+    X509CertificateHolder authority =
+        readPem(secrets.getCertificateFile(Secrets.AUTHORITY_NAME), X509CertificateHolder.class);
+    PrivateKey authorityKey =
+        new JcaPEMKeyConverter()
+            .setAlgorithmMapping(X9ObjectIdentifiers.id_ecPublicKey, "EC")
+            .getPrivateKey(
+                readPem(secrets.getKeyFile(Secrets.AUTHORITY_NAME), PrivateKeyInfo.class));
+    KeyPair keys = generateKeyPair();
+    GeneralName alternativeName =
+        new GeneralName(Hosts.isLiteral(name) ? GeneralName.iPAddress : GeneralName.dNSName, name);
+    KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
+    X509v3CertificateBuilder builder =
+        createBuilder(authority.getSubject(), createName(name), keys, validity)
+            .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
+            .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
+            .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
+            .addExtension(
+                Extension.subjectAlternativeName, false, new GeneralNames(alternativeName))
+            .addExtension(
+                Extension.authorityKeyIdentifier,
+                false,
+                new JcaX509ExtensionUtils()
+                    .createAuthorityKeyIdentifier(authority.getSubjectPublicKeyInfo()));
+    writeFiles(name, builder, keys.getPrivate(), authorityKey);
+  }
+
+  private void writeFiles(
+      String name, X509v3CertificateBuilder builder, PrivateKey key, PrivateKey signingKey)
+      throws IOException, OperatorCreationException {
+    X509CertificateHolder certificate =
+        builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(signingKey));
+    writePem(secrets.getKeyFile(name), new JcaPKCS8Generator(key, null).generate());
+    writePem(secrets.getCertificateFile(name), certificate);
+  }
+
+  private static X509v3CertificateBuilder createBuilder(
+      X500Name issuer, X500Name subject, KeyPair keys, Duration validity)
+      throws IOException, GeneralSecurityException {
+    Instant now = Instant.now();
+    return new JcaX509v3CertificateBuilder(
+            issuer,
+            new BigInteger(127, new SecureRandom()),
+            Date.from(now.minus(CLOCK_SKEW_ALLOWANCE)),
+            Date.from(now.plus(validity)),
+            subject,
+            keys.getPublic())
+        .addExtension(
+            Extension.subjectKeyIdentifier,
+            false,
+            new JcaX509ExtensionUtils().createSubjectKeyIdentifier(keys.getPublic()));
+  }
+
+  private static X500Name createName(String commonName) {
+    return new X500NameBuilder().addRDN(BCStyle.CN, commonName).build();
+  }
+
+  private static KeyPair generateKeyPair() throws GeneralSecurityException {
+    KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+    generator.initialize(new ECGenParameterSpec("secp256r1"));
+    return generator.generateKeyPair();
+  }
+
+  static <T> T readPem(Path file, Class<T> type) throws IOException {
+    try (PEMParser parser = new PEMParser(Files.newBufferedReader(file))) {
+      Object value = parser.readObject();
+      if (!type.isInstance(value)) {
+        throw new CommandException(file + " was not written by 'cellgate certificates'");
+      }
+      return type.cast(value);
+    }
+  }
+
+  private static void writePem(Path file, Object value) throws IOException {
+    StringWriter text = new StringWriter();
+    try (JcaPEMWriter writer = new JcaPEMWriter(text)) {
+      writer.writeObject(value);
+    }
+    DurableFiles.writeFile(file, text.toString());
+  }
+}

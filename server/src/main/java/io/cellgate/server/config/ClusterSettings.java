@@ -1,0 +1,78 @@
+package io.cellgate.server.config;
+
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HexFormat;
+
+/**
+ * The top-level fields of the topology file, which docs/deployment.md describes. Relative paths are
+ * relative to the file.
+ *
+ * @param listenAddress the address that every process binds; empty for its own host's
+ * @param routerThreadCount 0 for one per core
+ */
+public record ClusterSettings(
+    long clusterId,
+    Instant createdAt,
+    String dataDirectory,
+    String secretsDirectory,
+    String listenAddress,
+    boolean tls,
+    boolean allowFaults,
+    Duration linkRoundTrip,
+    int nodeCacheMebibytes,
+    int routerCacheMebibytes,
+    int routerThreadCount,
+    int pacingIntervalMicros,
+    boolean readLog) {
+  public static final int DEFAULT_ROUTER_CACHE_MEBIBYTES = 256;
+  public static final int DEFAULT_PACING_INTERVAL_MICROS = 1000;
+  public static final String DEFAULT_SECRETS_DIRECTORY = "secrets";
+  public static final int DEFAULT_NODE_CACHE_MEBIBYTES = 256;
+
+  /** Returns the settings of a new cluster, with a random id. */
+  public static ClusterSettings create(
+      String dataDirectory,
+      boolean tls,
+      boolean allowFaults,
+      Duration linkRoundTrip,
+      int nodeCacheMebibytes,
+      int routerThreadCount) {
+    return new ClusterSettings(
+        new SecureRandom().nextLong(),
+        Instant.now(),
+        dataDirectory,
+        DEFAULT_SECRETS_DIRECTORY,
+        "",
+        tls,
+        allowFaults,
+        linkRoundTrip,
+        nodeCacheMebibytes,
+        DEFAULT_ROUTER_CACHE_MEBIBYTES,
+        routerThreadCount,
+        DEFAULT_PACING_INTERVAL_MICROS,
+        false);
+  }
+
+  public ClusterSettings withLinkRoundTrip(Duration roundTrip) {
+    return new ClusterSettings(
+        clusterId,
+        createdAt,
+        dataDirectory,
+        secretsDirectory,
+        listenAddress,
+        tls,
+        allowFaults,
+        roundTrip,
+        nodeCacheMebibytes,
+        routerCacheMebibytes,
+        routerThreadCount,
+        pacingIntervalMicros,
+        readLog);
+  }
+
+  public String formatClusterId() {
+    return HexFormat.of().toHexDigits(clusterId);
+  }
+}

@@ -1,0 +1,57 @@
+package io.cellgate.server.config;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * The injected faults of a cluster. They are sent to running processes, and kept in a file beside
+ * the topology for processes that are paused or start later.
+ *
+ * @param lagNanosById a node's apply delay, or a router's delay between PREPARE and RESOLVE
+ */
+public record Faults(
+    Set<String> partitionedSites,
+    Map<String, Long> lagNanosById,
+    Map<String, Long> syncDelayNanosById) {
+  public static final Faults NONE = new Faults(Set.of(), Map.of(), Map.of());
+
+  public static Path getFile(ClusterConfig config) {
+    return config
+        .getFile()
+        .resolveSibling("faults-" + config.getSettings().formatClusterId() + ".json");
+  }
+
+  public static Faults read(ClusterConfig config) {
+    return Objects.requireNonNullElse(Json.readFile(getFile(config), Faults.class), NONE);
+  }
+
+  public void write(ClusterConfig config) {
+    DurableFiles.writeFile(getFile(config), Json.formatIndented(this));
+  }
+
+  public Faults withPartition(String site) {
+    Set<String> sites = new TreeSet<>(partitionedSites);
+    sites.add(site);
+    return new Faults(sites, lagNanosById, syncDelayNanosById);
+  }
+
+  public Faults withLag(String id, Duration delay) {
+    return new Faults(partitionedSites, putDelay(lagNanosById, id, delay), syncDelayNanosById);
+  }
+
+  public Faults withSyncDelay(String id, Duration delay) {
+    return new Faults(partitionedSites, lagNanosById, putDelay(syncDelayNanosById, id, delay));
+  }
+
+  private static Map<String, Long> putDelay(
+      Map<String, Long> nanosById, String id, Duration delay) {
+    Map<String, Long> updated = new TreeMap<>(nanosById);
+    updated.put(id, delay.toNanos());
+    return updated;
+  }
+}

@@ -1,0 +1,183 @@
+package io.cellgate.server.config;
+
+import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cellgate.server.CommandException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** Reads and writes the topology file. */
+public final class TopologyFile {
+  public static final int MAX_PORT = 65_535;
+  public static final int MAX_SHARD_COUNT = 4096;
+  public static final Duration MAX_LINK_ROUND_TRIP = Duration.ofMillis(300);
+
+  private static final int VERSION = 1;
+  private static final int MAX_FILE_BYTES = 16 << 20;
+
+  private TopologyFile() {}
+
+  /** Loads and validates {@code file}. */
+  public static ClusterConfig read(Path file) {
+    try {
+      if (Files.size(file) > MAX_FILE_BYTES) {
+        throw new CommandException("the file is larger than " + MAX_FILE_BYTES + " bytes");
+      }
+      return readConfig(file, new FieldReader(Json.MAPPER.readTree(Files.readAllBytes(file)), ""));
+    } catch (JsonProcessingException e) {
+      JsonLocation location = e.getLocation();
+      String line =
+          location == null
+              ? ""
+              : " at line " + location.getLineNr() + ", column " + location.getColumnNr();
+      throw new CommandException(file + ": invalid JSON" + line + ": " + e.getOriginalMessage(), e);
+    } catch (NoSuchFileException e) {
+      throw new CommandException(file + " does not exist", e);
+    } catch (IOException | CommandException e) {
+      throw new CommandException(file + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Writes {@code config} to its file, one process to a line. */
+  public static void write(ClusterConfig config) {
+    ClusterSettings settings = config.getSettings();
+    ObjectNode fields =
+        Json.MAPPER
+            .createObjectNode()
+            .put("version", VERSION)
+            .put("cluster_id", settings.formatClusterId())
+            .put("created_at", settings.createdAt().toString())
+            .put("data_dir", settings.dataDirectory())
+            .put("secrets_dir", settings.secretsDirectory())
+            .put("listen_address", settings.listenAddress())
+            .put("tls", settings.tls())
+            .put("allow_faults", settings.allowFaults())
+            .put("link_rtt", Durations.format(settings.linkRoundTrip()))
+            .put("node_cache_mib", settings.nodeCacheMebibytes())
+            .put("router_cache_mib", settings.routerCacheMebibytes())
+            .put("router_threads", settings.routerThreadCount())
+            .put("pacing_interval_us", settings.pacingIntervalMicros())
+            .put("read_log", settings.readLog());
+    StringBuilder text = new StringBuilder("{\n");
+    fields
+        .properties()
+        .forEach(
+            field -> text.append("  \"%s\": %s,\n".formatted(field.getKey(), field.getValue())));
+    text.append(formatProcesses("routers", config.getRouters())).append(",\n");
+    text.append(formatProcesses("nodes", config.getNodes())).append("\n}\n");
+    DurableFiles.writeFile(config.getFile(), text.toString());
+  }
+
+  /** Returns {@code text} as a site name or process id, or throws IllegalArgumentException. */
+  public static String parseName(String text) {
+    if (!text.matches("[A-Za-z0-9][A-Za-z0-9_-]{0,62}")) {
+      throw new IllegalArgumentException(
+          "'" + text + "' is not 1 to 63 letters, digits, hyphens and underscores");
+    }
+    return text;
+  }
+
+  private static ClusterConfig readConfig(Path file, FieldReader fields) {
+    fields.readInteger("version", null, VERSION, VERSION);
+    List<ProcessConfig> processes =
+        new ArrayList<>(fields.readObjects("routers", router -> readProcess(router, true)));
+    processes.addAll(fields.readObjects("nodes", node -> readProcess(node, false)));
+    String listenAddress =
+        fields.readValue("listen_address", "", text -> text.isEmpty() ? "" : Hosts.parse(text));
+    boolean loopbackOnly =
+        (listenAddress.isEmpty() || Hosts.isLoopback(listenAddress))
+            && processes.stream().map(ProcessConfig::host).distinct().allMatch(Hosts::isLoopback);
+    ClusterSettings settings =
+        new ClusterSettings(
+            fields.readValue("cluster_id", null, TopologyFile::parseClusterId),
+            fields.readValue("created_at", null, TopologyFile::parseTime),
+            fields.readValue("data_dir", null, text -> Path.of(text).toString()),
+            fields.readValue(
+                "secrets_dir",
+                ClusterSettings.DEFAULT_SECRETS_DIRECTORY,
+                text -> Path.of(text).toString()),
+            listenAddress,
+            fields.readBoolean("tls", !loopbackOnly),
+            fields.readBoolean("allow_faults", false),
+            fields.readValue("link_rtt", Duration.ZERO, Durations::parse),
+            fields.readInteger(
+                "node_cache_mib", ClusterSettings.DEFAULT_NODE_CACHE_MEBIBYTES, 1, 1 << 20),
+            fields.readInteger(
+                "router_cache_mib", ClusterSettings.DEFAULT_ROUTER_CACHE_MEBIBYTES, 0, 1 << 16),
+            fields.readInteger("router_threads", 0, 0, 256),
+            fields.readInteger(
+                "pacing_interval_us", ClusterSettings.DEFAULT_PACING_INTERVAL_MICROS, 0, 2000),
+            fields.readBoolean("read_log", false));
+    fields.rejectUnknownFields();
+    return new ClusterConfig(file, settings, processes);
+  }
+
+  private static ProcessConfig readProcess(FieldReader fields, boolean isRouter) {
+    return new ProcessConfig(
+        fields.readValue("id", null, TopologyFile::parseName),
+        fields.readValue("site", null, TopologyFile::parseName),
+        fields.readValue("host", null, Hosts::parse),
+        fields.readInteger("port", null, 1, MAX_PORT),
+        fields.readInteger("http_port", 0, 0, MAX_PORT),
+        isRouter ? -1 : fields.readInteger("shard", null, 0, MAX_SHARD_COUNT - 1),
+        isRouter ? fields.readInteger("mysql_port", null, 1, MAX_PORT) : 0,
+        fields.readInteger("generation", 0, 0, 1_000_000));
+  }
+
+  private static long parseClusterId(String text) {
+    if (!text.matches("\\p{XDigit}{16}")) {
+      throw new IllegalArgumentException("'" + text + "' is not 16 hexadecimal digits");
+    }
+    return HexFormat.fromHexDigitsToLong(text);
+  }
+
+  private static Instant parseTime(String text) {
+    try {
+      OffsetDateTime time = OffsetDateTime.parse(text.replace(' ', 'T'));
+      // Positions are nanoseconds since 1970 in 63 bits.
+      if (time.getYear() < 2000 || time.getYear() > 2150) {
+        throw new IllegalArgumentException("'" + text + "' is not in the years 2000 to 2150");
+      }
+      return time.toInstant();
+    } catch (DateTimeParseException e) {
+      throw new IllegalArgumentException(
+          "'" + text + "' is not a time such as 2027-01-31T12:00:00Z", e);
+    }
+  }
+
+  private static String formatProcesses(String name, List<ProcessConfig> processes) {
+    return processes.stream()
+        .map(TopologyFile::formatProcess)
+        .collect(Collectors.joining(",\n    ", "  \"" + name + "\": [\n    ", "\n  ]"));
+  }
+
+  private static String formatProcess(ProcessConfig process) {
+    ObjectNode fields =
+        Json.MAPPER.createObjectNode().put("id", process.id()).put("site", process.site());
+    if (!process.isRouter()) {
+      fields.put("shard", process.shard());
+    }
+    fields
+        .put("host", process.host())
+        .put("port", process.port())
+        .put("http_port", process.httpPort());
+    if (process.isRouter()) {
+      fields.put("mysql_port", process.mysqlPort());
+    }
+    if (process.generation() > 0) {
+      fields.put("generation", process.generation());
+    }
+    return fields.toString();
+  }
+}

@@ -1,0 +1,161 @@
+package io.cellgate.server.process;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.cellgate.core.position.PositionClock;
+import io.cellgate.core.topology.NodeSpec;
+import io.cellgate.core.topology.Topology;
+import io.cellgate.node.NodeLimits;
+import io.cellgate.node.ShardNode;
+import io.cellgate.replication.LogCorruptedException;
+import io.cellgate.replication.RaftLog;
+import io.cellgate.replication.ReplicatedLog;
+import io.cellgate.replication.ReplicationEnvironment;
+import io.cellgate.replication.ReplicationOptions;
+import io.cellgate.replication.disk.Disk;
+import io.cellgate.replication.disk.FileSystemDisk;
+import io.cellgate.server.CommandException;
+import io.cellgate.server.config.ClusterConfig;
+import io.cellgate.server.config.DurableFiles;
+import io.cellgate.server.config.StartupSpace;
+import io.cellgate.sql.program.ProgramDecoder;
+import io.cellgate.storage.Engine;
+import io.cellgate.storage.EngineCorruptedException;
+import io.cellgate.storage.RocksEngine;
+import io.cellgate.transport.netty.EventLoops;
+import io.cellgate.transport.netty.NettyEventLoop;
+import io.cellgate.transport.netty.NettyNetwork;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs one replica of one shard on a real disk, clock and network. */
+public final class NodeProcess {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeProcess.class);
+
+  /** Damage that keeps returning is a failing disk, which a rebuild does not repair. */
+  private static final int MAX_REBUILD_COUNT = 3;
+
+  private final ProcessContext context;
+  private final Path stateDirectory;
+  private final Path engineDirectory;
+  private final Path creationMarker;
+  private final PositionClock clock;
+
+  private NodeProcess(ProcessContext context) {
+    this.context = context;
+    this.stateDirectory = context.directory().getPath().resolve("state");
+    this.engineDirectory = stateDirectory.resolve("engine");
+    this.creationMarker = context.directory().getCreationMarker();
+    this.clock = context.createClock();
+  }
+
+  /** Runs the node {@code id} until the process is stopped. */
+  public static void run(ClusterConfig config, String id) throws IOException, InterruptedException {
+    NodeProcess process = new NodeProcess(ProcessContext.open(config, id, "node"));
+    new StartupSpace(process.context.directory().getPath()).reclaimOrFail(process.engineDirectory);
+    for (int rebuildCount = 0; rebuildCount <= MAX_REBUILD_COUNT; rebuildCount++) {
+      process.runUntilCorrupted();
+    }
+    throw new CommandException(
+        "the data in "
+            + process.stateDirectory
+            + " was corrupted again after "
+            + MAX_REBUILD_COUNT
+            + " rebuilds; check the disk");
+  }
+
+  /** Returns with the corrupted log and engine set aside, so that the next run starts empty. */
+  private void runUntilCorrupted() throws IOException, InterruptedException {
+    BlockingQueue<Throwable> corruption = new LinkedBlockingQueue<>();
+    EventLoops loops =
+        new EventLoops(
+            "node",
+            1,
+            error -> {
+              if (error instanceof LogCorruptedException
+                  || error instanceof EngineCorruptedException) {
+                corruption.add(error);
+              } else {
+                ProcessContext.haltProcess(error);
+              }
+            });
+    Engine engine = null;
+    Throwable cause;
+    try {
+      DelayedDisk logDisk = new DelayedDisk(new FileSystemDisk(stateDirectory.resolve("log")));
+      engine =
+          RocksEngine.open(
+              engineDirectory, (long) context.config().getSettings().nodeCacheMebibytes() << 20);
+      cause = serveUntilCorrupted(loops.getLoops().getFirst(), logDisk, engine, corruption);
+    } catch (LogCorruptedException | EngineCorruptedException e) {
+      cause = e;
+    }
+    // One rename, before anything is closed: a crash cannot leave a log without its engine.
+    Path corruptedDirectory = stateDirectory.resolveSibling("damaged");
+    LOGGER.error(
+        "Moving corrupted data to {} and rebuilding this replica from its peers",
+        corruptedDirectory,
+        cause);
+    context.counters().getCounter("node_rebuilds_total").increment();
+    DurableFiles.deleteTree(creationMarker);
+    DurableFiles.deleteTree(corruptedDirectory);
+    Files.move(stateDirectory, corruptedDirectory, StandardCopyOption.ATOMIC_MOVE);
+    loops.close();
+    if (engine != null) {
+      engine.close();
+    }
+    DurableFiles.deleteTree(stateDirectory);
+  }
+
+  private Throwable serveUntilCorrupted(
+      NettyEventLoop loop, DelayedDisk logDisk, Engine engine, BlockingQueue<Throwable> corruption)
+      throws IOException, InterruptedException {
+    Topology topology = context.config().getTopology();
+    NodeSpec spec = context.process().toNodeSpec();
+    NettyNetwork network = new NettyNetwork(loop, context.credentials());
+    context.enablePacing(loop);
+    Disk rollbackRecord = new FileSystemDisk(context.directory().createRollbackRecordDirectory());
+
+    ReplicatedLog.Factory logFactory =
+        RaftLog.createFactory(
+            new ReplicationEnvironment(
+                topology, spec, loop, network, clock, logDisk, rollbackRecord, context.counters()),
+            ReplicationOptions.DEFAULT,
+            Files.exists(creationMarker));
+    NodeLimits limits = NodeLimits.createDefault(Runtime.getRuntime().maxMemory());
+    ShardNode node =
+        loop.callAndWait(() ->
+            new ShardNode(
+                topology,
+                spec,
+                loop,
+                network,
+                clock,
+                engine,
+                logFactory,
+                new ProgramDecoder(),
+                limits,
+                context.counters()));
+    // The log now records the creation. From here on, an empty disk is a lost one.
+    DurableFiles.deleteTree(creationMarker);
+    ProcessController controller =
+        new ProcessController(context, loop, new NodeServer(node, logDisk), Map.of(loop, network));
+    Supervisor supervisor = new Supervisor(context, controller);
+    supervisor.startListening(loop, network, Map.of());
+    while (true) {
+      Throwable cause = corruption.poll(1, SECONDS);
+      if (cause != null) {
+        return cause;
+      }
+
+      supervisor.runChecks();
+    }
+  }
+}

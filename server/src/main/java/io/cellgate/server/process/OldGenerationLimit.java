@@ -1,0 +1,56 @@
+package io.cellgate.server.process;
+
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Keeps the old generation near its live size. The serial and parallel collectors otherwise let it
+ * grow to the maximum heap before they collect it, and the nodes on a machine cannot all have their
+ * maximum at once. See journal/process-footprint.md.
+ */
+final class OldGenerationLimit {
+  private static final Set<String> POOL_NAMES = Set.of("Tenured Gen", "PS Old Gen");
+
+  /** The minimum on a node. A router's larger heap makes its 80 ms collections rarer. */
+  static final long SLACK_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 64, 16L << 20, 96L << 20);
+
+  /** More growth than this between two checks is a burst, such as a large transaction. */
+  private static final long BURST_BYTES = 4L << 20;
+
+  /** A burst lasts for this many checks after its last growth. */
+  private static final int BURST_CHECK_COUNT = 3;
+
+  /** During a burst, the limit is this many times higher. */
+  private static final int BURST_FACTOR = 3;
+
+  private final List<MemoryPoolMXBean> pools =
+      ManagementFactory.getMemoryPoolMXBeans().stream()
+          .filter(pool -> POOL_NAMES.contains(pool.getName()))
+          .toList();
+
+  private long lastUsedBytes;
+  private int remainingBurstChecks;
+
+  void collectIfExceeded() {
+    for (MemoryPoolMXBean pool : pools) {
+      if (shouldCollect(pool.getUsage().getUsed(), pool.getCollectionUsage().getUsed())) {
+        System.gc();
+        lastUsedBytes = pool.getUsage().getUsed();
+      }
+    }
+  }
+
+  /** A burst's objects are still live, so a collection would free little and delay its commit. */
+  boolean shouldCollect(long usedBytes, long liveBytes) {
+    remainingBurstChecks =
+        usedBytes - lastUsedBytes > BURST_BYTES
+            ? BURST_CHECK_COUNT
+            : Math.max(0, remainingBurstChecks - 1);
+    lastUsedBytes = usedBytes;
+    long limitBytes = liveBytes * 3 / 2 + SLACK_BYTES;
+    return usedBytes > limitBytes * (remainingBurstChecks > 0 ? BURST_FACTOR : 1);
+  }
+}

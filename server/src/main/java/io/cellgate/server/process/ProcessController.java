@@ -1,0 +1,146 @@
+package io.cellgate.server.process;
+
+import io.cellgate.node.ShardNode;
+import io.cellgate.server.CommandException;
+import io.cellgate.server.admin.AdminReply;
+import io.cellgate.server.admin.AdminRequest;
+import io.cellgate.server.admin.ProcessStatus;
+import io.cellgate.server.admin.ServerStatus;
+import io.cellgate.server.config.DurableFiles;
+import io.cellgate.server.config.Faults;
+import io.cellgate.server.config.Placement;
+import io.cellgate.transport.netty.Credentials;
+import io.cellgate.transport.netty.NettyEventLoop;
+import io.cellgate.transport.netty.NettyNetwork;
+import io.cellgate.transport.netty.Peer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Executes admin requests and injected faults on a {@link Server}. Its methods block, so they run
+ * off the event loop.
+ */
+final class ProcessController {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ProcessController.class);
+
+  private final ProcessContext context;
+  private final NettyEventLoop loop;
+  private final Server server;
+  private final Map<NettyEventLoop, NettyNetwork> networks;
+  private final Path drainMarker;
+  private volatile boolean draining;
+  private Faults faultsInFile = Faults.NONE;
+
+  /**
+   * @param networks all networks of the process, by loop
+   */
+  ProcessController(
+      ProcessContext context,
+      NettyEventLoop loop,
+      Server server,
+      Map<NettyEventLoop, NettyNetwork> networks) {
+    this.context = context;
+    this.loop = loop;
+    this.server = server;
+    this.networks = networks;
+    this.drainMarker = context.directory().getPath().resolve("draining");
+    if (Files.exists(drainMarker)) {
+      setDraining(true);
+    }
+    reloadFaults();
+  }
+
+  ProcessStatus getStatus() {
+    return new ProcessStatus(
+        ProcessHandle.current().pid(),
+        ResourceUsage.getCpuNanos(),
+        ResourceUsage.getResidentBytes(),
+        ResourceUsage.getHeapAfterGcBytes(),
+        ResourceUsage.getThreadCount(),
+        draining,
+        context.counters().getValues(),
+        getServerStatus());
+  }
+
+  ServerStatus getServerStatus() {
+    return loop.callAndWait(server::getStatus);
+  }
+
+  AdminReply executeRequest(String peerId, AdminRequest request) {
+    if (!(request instanceof AdminRequest.GetStatus)) {
+      if (!peerId.equals(Credentials.OPERATOR_ID)) {
+        throw new CommandException("only the operator may change a process");
+      }
+      LOGGER.info("Executing the operator's request {}", request);
+    }
+    switch (request) {
+      case AdminRequest.GetStatus _ -> {}
+      case AdminRequest.SetFaults(Faults faults) -> applyFaults(faults);
+      case AdminRequest.SetDraining(boolean newDraining) -> setDraining(newDraining);
+      case AdminRequest.SetAddress(Peer peer) -> replacePeer(peer);
+      case AdminRequest.TransferPrimary(int replicaIndex) -> {
+        Objects.checkIndex(replicaIndex, Placement.REPLICA_COUNT);
+        executeOnNode(node -> node.transferPrimary(replicaIndex));
+      }
+      case AdminRequest.AcceptDataLoss _ -> executeOnNode(ShardNode::acceptDataLoss);
+    }
+    return new AdminReply(getStatus(), "");
+  }
+
+  /** Applies the faults file if it has changed. A paused process misses the request itself. */
+  synchronized void reloadFaults() {
+    if (context.config().getSettings().allowFaults()) {
+      Faults faults = Faults.read(context.config());
+      if (!faults.equals(faultsInFile)) {
+        faultsInFile = faults;
+        applyFaults(faults);
+      }
+    }
+  }
+
+  private synchronized void applyFaults(Faults faults) {
+    if (!context.config().getSettings().allowFaults()) {
+      throw new CommandException("allow_faults is false in this process's topology file");
+    }
+    faultsInFile = Faults.read(context.config());
+    context.credentials().links().setPartitionedSites(faults.partitionedSites());
+    long lagNanos = faults.lagNanosById().getOrDefault(context.process().id(), 0L);
+    loop.execute(() -> server.setLag(lagNanos));
+    if (server instanceof NodeServer node) {
+      node.logDisk()
+          .setSyncDelay(faults.syncDelayNanosById().getOrDefault(context.process().id(), 0L));
+    }
+  }
+
+  private void setDraining(boolean newDraining) {
+    if (newDraining) {
+      DurableFiles.writeFile(drainMarker, "");
+    } else {
+      DurableFiles.deleteTree(drainMarker);
+    }
+    draining = newDraining;
+    loop.execute(() -> server.setDraining(newDraining));
+  }
+
+  private void replacePeer(Peer peer) {
+    if (peer.id().equals(context.process().id())) {
+      throw new CommandException("a running process cannot be replaced");
+    }
+    if (context.addresses().replacePeer(peer)) {
+      networks.forEach(
+          (networkLoop, network) -> networkLoop.execute(network::closeOutdatedConnections));
+    }
+  }
+
+  private void executeOnNode(Consumer<ShardNode> action) {
+    if (!(server instanceof NodeServer(ShardNode node, DelayedDisk _))) {
+      throw new CommandException("this request is for nodes only");
+    }
+    loop.execute(() -> action.accept(node));
+  }
+}

@@ -1,0 +1,42 @@
+package io.cellgate.server.process;
+
+import io.cellgate.router.routing.ClusterMonitor;
+import io.cellgate.router.routing.RouterStatus;
+import io.cellgate.server.admin.ServerStatus;
+
+/** A {@link ClusterMonitor} under admin control. */
+record RouterServer(ClusterMonitor monitor) implements Server {
+  @Override
+  public ServerStatus getStatus() {
+    RouterStatus status = monitor.getStatus();
+    boolean hasCut = status.siteCut() > 0;
+    int unavailableCount =
+        (int)
+            status.shards().stream()
+                .filter(shard -> shard.primaryIndex() < 0 || !isReadable(shard))
+                .count();
+    // One lost shard must not make every router unready; an isolated router can read none.
+    boolean canServe = hasCut && status.shards().stream().anyMatch(RouterServer::isReadable);
+    return new ServerStatus(
+        canServe ? "" : "it reaches no readable replica",
+        null,
+        new ServerStatus.Router(
+            status.siteCut(),
+            hasCut ? Math.max(0, status.siteCutAgeNanos()) : -1,
+            unavailableCount,
+            status.avoidedReplicaIds()));
+  }
+
+  @Override
+  public void setLag(long delayNanos) {
+    monitor.setResolveDelay(delayNanos);
+  }
+
+  /** A drained router only fails its readiness check, so that load balancers move its clients. */
+  @Override
+  public void setDraining(boolean draining) {}
+
+  private static boolean isReadable(RouterStatus.Shard shard) {
+    return shard.closedPositions().stream().anyMatch(position -> position > 0);
+  }
+}

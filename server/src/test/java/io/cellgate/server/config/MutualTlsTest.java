@@ -1,0 +1,173 @@
+package io.cellgate.server.config;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.transport.Connection;
+import io.cellgate.transport.Service;
+import io.cellgate.transport.netty.Credentials;
+import io.cellgate.transport.netty.EventLoops;
+import io.cellgate.transport.netty.InjectedLinks;
+import io.cellgate.transport.netty.NettyEventLoop;
+import io.cellgate.transport.netty.NettyNetwork;
+import io.cellgate.transport.netty.Peer;
+import io.cellgate.transport.netty.PeerTls;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.asn1.sec.ECPrivateKey;
+import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.util.io.pem.PemObject;
+import org.bouncycastle.util.io.pem.PemWriter;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Issued certificates on the real transport. Every client here knows the cluster secret. */
+@Timeout(60)
+class MutualTlsTest {
+  private static final String SERVER_ID = "server";
+  private static final String HOST = "127.0.0.1";
+  private static final byte[] SECRET = "cluster secret".getBytes(UTF_8);
+
+  private final BlockingQueue<String> events = new LinkedBlockingQueue<>();
+  private final EventLoops loops = new EventLoops("test", 1, error -> events.add(error.toString()));
+  private final NettyEventLoop loop = loops.getLoops().getFirst();
+  @TempDir Path directory;
+  private Secrets secrets;
+  private int port;
+
+  @BeforeEach
+  void startServer() throws IOException {
+    secrets = issueCertificates("cluster");
+    NettyNetwork server = createNetwork(SERVER_ID, secrets.loadPeerTls(HOST));
+    server.listen(
+        Service.ADMIN,
+        connection -> {
+          events.add("accepted " + connection.getPeerId());
+          return createHandler(() -> {});
+        });
+    port = server.bind(new InetSocketAddress(InetAddress.ofLiteral(HOST), 0));
+  }
+
+  @AfterEach
+  void stopLoops() {
+    loops.close();
+  }
+
+  @Test
+  void acceptsOperatorCertificate() throws Exception {
+    assertThat(connectAsOperator(secrets.loadPeerTls(Credentials.OPERATOR_ID)))
+        .isEqualTo("accepted operator");
+  }
+
+  @Test
+  void acceptsKeyInTraditionalFormat() throws Exception {
+    Path keyFile = secrets.getKeyFile(Credentials.OPERATOR_ID);
+    PrivateKeyInfo key = CertificateIssuer.readPem(keyFile, PrivateKeyInfo.class);
+    X509CertificateHolder certificate =
+        CertificateIssuer.readPem(
+            secrets.getCertificateFile(Credentials.OPERATOR_ID), X509CertificateHolder.class);
+    ECPrivateKey traditionalKey =
+        new ECPrivateKey(
+            256,
+            ECPrivateKey.getInstance(key.parsePrivateKey()).getKey(),
+            certificate.getSubjectPublicKeyInfo().getPublicKeyData(),
+            key.getPrivateKeyAlgorithm().getParameters());
+    try (PemWriter writer = new PemWriter(Files.newBufferedWriter(keyFile))) {
+      writer.writeObject(new PemObject("EC PRIVATE KEY", traditionalKey.getEncoded()));
+    }
+    assertThat(connectAsOperator(secrets.loadPeerTls(Credentials.OPERATOR_ID)))
+        .isEqualTo("accepted operator");
+  }
+
+  @Test
+  void refusesPlaintext() throws Exception {
+    assertThat(connectAsOperator(null)).isEqualTo("refused");
+  }
+
+  @Test
+  void refusesMissingCertificate() throws Exception {
+    PeerTls tls =
+        new PeerTls(
+            SslContextBuilder.forClient()
+                .trustManager(secrets.getCertificateFile(Secrets.AUTHORITY_NAME).toFile())
+                .build(),
+            secrets.loadServerTls(HOST));
+    assertThat(connectAsOperator(tls)).isEqualTo("refused");
+  }
+
+  @Test
+  void refusesHostCertificateForOperator() throws Exception {
+    assertThat(connectAsOperator(secrets.loadPeerTls(HOST))).isEqualTo("refused");
+  }
+
+  @Test
+  void refusesCertificateOfAnotherAuthority() throws Exception {
+    Secrets other = issueCertificates("other");
+    PeerTls tls =
+        PeerTls.load(
+            secrets.getCertificateFile(Secrets.AUTHORITY_NAME),
+            other.getCertificateFile(Credentials.OPERATOR_ID),
+            other.getKeyFile(Credentials.OPERATOR_ID));
+    assertThat(connectAsOperator(tls)).isEqualTo("refused");
+  }
+
+  @Test
+  void refusesServerWithCertificateOfAnotherHost() throws Exception {
+    NettyNetwork impostor = createNetwork(SERVER_ID, secrets.loadPeerTls("b1.example"));
+    impostor.listen(Service.ADMIN, _ -> createHandler(() -> {}));
+    port = impostor.bind(new InetSocketAddress(InetAddress.ofLiteral(HOST), 0));
+    assertThat(connectAsOperator(secrets.loadPeerTls(Credentials.OPERATOR_ID)))
+        .isEqualTo("refused");
+  }
+
+  private Secrets issueCertificates(String name) {
+    ClusterConfig config = TestConfigs.createConfig(directory.resolve(name), 1);
+    config = config.withProcess(config.getRouters().getFirst().createReplacement(HOST, 1, 0));
+    new CertificateIssuer(config).issueCertificates(Duration.ofDays(1), false);
+    return config.getSecrets();
+  }
+
+  private String connectAsOperator(PeerTls tls) throws InterruptedException {
+    NettyNetwork client = createNetwork(Credentials.OPERATOR_ID, tls);
+    loop.execute(
+        () -> client.connect(SERVER_ID, Service.ADMIN, createHandler(() -> events.add("refused"))));
+    return events.take();
+  }
+
+  private NettyNetwork createNetwork(String id, PeerTls tls) {
+    return new NettyNetwork(
+        loop,
+        new Credentials(
+            1,
+            id,
+            Map.of(SERVER_ID, new Peer(SERVER_ID, "a", HOST, port, 0, 0)),
+            SECRET,
+            tls,
+            InjectedLinks.createDisabled()));
+  }
+
+  private static Connection.Handler createHandler(Runnable onClose) {
+    return new Connection.Handler() {
+      @Override
+      public void onMessage(ByteReader message) {}
+
+      @Override
+      public void onClose() {
+        onClose.run();
+      }
+    };
+  }
+}

@@ -1,0 +1,115 @@
+package io.cellgate.server.config;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cellgate.server.CommandException;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class TopologyFileTest {
+  @TempDir Path directory;
+  private ClusterConfig config;
+  private String text;
+
+  @BeforeEach
+  void writeFile() throws IOException {
+    config = TestConfigs.createConfig(directory, 2);
+    TopologyFile.write(config);
+    text = Files.readString(config.getFile());
+  }
+
+  @Test
+  void readsWhatEditorsSave() throws IOException {
+    String edited =
+        ("# Production\n" + text)
+            .replace("\n", "\r\n")
+            .replace("\"read_log\": false,", "/* off */")
+            .replace("}\r\n  ]", "},\r\n  ]");
+    for (byte[] bytes :
+        List.of(
+            text.getBytes(UTF_8),
+            ("\uFEFF" + edited).getBytes(UTF_8),
+            edited.getBytes(StandardCharsets.UTF_16))) {
+      ClusterConfig loaded = TopologyFile.read(Files.write(config.getFile(), bytes));
+      assertThat(loaded.getSettings()).isEqualTo(config.getSettings());
+      assertThat(loaded.getProcesses()).isEqualTo(config.getProcesses());
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          "version": 1          | "version": 2        | version is invalid: '2' is not an integer from 1 to 1
+          "tls": true           | "tls": "maybe"      | tls is invalid: 'maybe' is not true or false
+          "tls": true           | "tsl": true         | tsl is not a known field
+          "tls": true           | "tls": true true    | invalid JSON at line 8
+          "data_dir": "data",   | ``                  | data_dir is missing
+          "link_rtt": "0ms"     | "link_rtt": 40      | link_rtt is invalid: '40' is not a duration
+          "link_rtt": "0ms"     | "link_rtt": "40ms"  | requires allow_faults
+          "port":16004          | "port":70000        | nodes[0].port is invalid: '70000'
+          "port":16004          | "port":16000        | port 16000 of host a1.example is used by both
+          "host":"a1.example"   | "host":"a 1"        | routers[0].host is invalid
+          "host":"a1.example"   | "host":"b1.example" | host b1.example is in both site
+          "id":"router-a-0"     | "id":"../a"         | routers[0].id is invalid
+          "id":"router-a-0"     | "id":"router-a-1"   | id 'router-a-1' is reserved or used twice
+          "shard":0             | "shard":1           | nodes has 4 replicas of shard 0
+          "site":"c","shard":0,"host":"c1 | "site":"a","shard":0,"host":"a3 | 5 replicas of shard 0, by site {a=3, b=2}
+          "site":"c","shard":0,"host":"c1 | "site":"d","shard":0,"host":"d1 | exactly 3 sites
+          """)
+  void errorNamesTheField(String original, String replacement, String expectedMessage)
+      throws IOException {
+    int index = text.indexOf(original);
+    Files.writeString(
+        config.getFile(),
+        text.substring(0, index) + replacement + text.substring(index + original.length()));
+    assertThatThrownBy(() -> TopologyFile.read(config.getFile()))
+        .isInstanceOf(CommandException.class)
+        .hasMessageStartingWith(config.getFile().toString())
+        .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void requiresTlsByDefaultBeyondLoopback() throws IOException {
+    String withoutField = text.replace("\"tls\": true,", "");
+    assertThat(readTlsSetting(withoutField)).isTrue();
+    String loopback =
+        withoutField
+            .replaceAll("a(\\d)\\.example", "127.0.1.$1")
+            .replaceAll("b(\\d)\\.example", "127.0.2.$1")
+            .replaceAll("c(\\d)\\.example", "127.0.3.$1");
+    assertThat(readTlsSetting(loopback)).isFalse();
+    assertThat(
+            readTlsSetting(
+                loopback.replace("\"listen_address\": \"\"", "\"listen_address\": \"0.0.0.0\"")))
+        .isTrue();
+  }
+
+  @Test
+  void writesPrivateSecretsAndRefusesPublicOnes() throws IOException {
+    config.getSecrets().createSecrets(" pass word ");
+    Path file = config.getSecrets().getRootPasswordFile();
+    assertThat(config.getRootPassword()).isEqualTo(" pass word ");
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+        .isEqualTo("rw-------");
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r--r--"));
+    assertThatThrownBy(config::getRootPassword).hasMessageContaining("chmod 600");
+  }
+
+  private boolean readTlsSetting(String fileText) throws IOException {
+    return TopologyFile.read(Files.writeString(config.getFile(), fileText)).getSettings().tls();
+  }
+}

@@ -1,0 +1,33 @@
+package io.cellgate.server.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class OldGenerationLimitTest {
+  private static final long LIVE_BYTES = 16 << 20;
+  private static final long LIMIT_BYTES = LIVE_BYTES * 3 / 2 + OldGenerationLimit.SLACK_BYTES;
+
+  private final OldGenerationLimit limit = new OldGenerationLimit();
+
+  @Test
+  void slowGrowthIsCollectedAtTheLimit() {
+    for (long usedBytes = 0; usedBytes <= LIMIT_BYTES; usedBytes += 1 << 20) {
+      assertThat(limit.shouldCollect(usedBytes, LIVE_BYTES)).isFalse();
+    }
+    assertThat(limit.shouldCollect(LIMIT_BYTES + 1, LIVE_BYTES)).isTrue();
+  }
+
+  @Test
+  void burstIsCollectedAfterItEnds() {
+    for (int check = 0; check < 3; check++) {
+      assertThat(limit.shouldCollect(2 * LIMIT_BYTES, LIVE_BYTES)).isFalse();
+    }
+    assertThat(limit.shouldCollect(2 * LIMIT_BYTES, LIVE_BYTES)).isTrue();
+  }
+
+  @Test
+  void burstIsCollectedAtThreeTimesTheLimit() {
+    assertThat(limit.shouldCollect(3 * LIMIT_BYTES + 1, LIVE_BYTES)).isTrue();
+  }
+}
