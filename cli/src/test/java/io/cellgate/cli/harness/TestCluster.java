@@ -37,7 +37,11 @@ public final class TestCluster implements AutoCloseable {
 
   public enum Driver {
     MYSQL,
-    MARIADB
+    MARIADB;
+
+    String formatUrl(int port, String database) {
+      return "jdbc:%s://127.0.0.1:%d/%s".formatted(name().toLowerCase(Locale.ROOT), port, database);
+    }
   }
 
   private final ClusterConfig config;
@@ -108,8 +112,7 @@ public final class TestCluster implements AutoCloseable {
 
   /** Returns a URL without credentials. {@code database} may be empty. */
   public String getJdbcUrl(Driver driver, String site, String database) {
-    return "jdbc:%s://127.0.0.1:%d/%s"
-        .formatted(driver.name().toLowerCase(Locale.ROOT), getPort(site), database);
+    return driver.formatUrl(getPort(site), database);
   }
 
   /** Connects as root to database app through Connector/J. */

@@ -12,16 +12,16 @@ public interface Cluster {
   int getShardCount();
 
   /**
-   * Opens a read-only session on replicas. Its first batch chooses the cut, at or above {@code
-   * minPosition}. This is cheap enough for every autocommit SELECT.
+   * Opens a read-only session on replicas. Its first batch chooses the cut. This is cheap enough
+   * for every autocommit SELECT.
    */
-  ShardSession openCut(long minPosition, long maxStalenessNanos);
+  ShardSession openCut(CutOptions options);
 
   /** Like {@link #openCut}, but retains the cut on every shard, so that it lasts until closed. */
-  void openLongSnapshot(long minPosition, long maxStalenessNanos, Callback<ShardSession> callback);
+  void openLongSnapshot(CutOptions options, Callback<ShardSession> callback);
 
-  /** Begins a transaction whose snapshot is at or above {@code minPosition}. Sends nothing yet. */
-  Transaction beginTransaction(long minPosition, long lockWaitTimeoutNanos);
+  /** Begins a transaction on primaries. Sends nothing yet. */
+  Transaction beginTransaction(TransactionOptions options);
 
   /** Returns the cut that a read would use now, given {@code minPosition}. */
   long chooseCut(long minPosition);

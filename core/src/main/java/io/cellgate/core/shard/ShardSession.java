@@ -9,6 +9,9 @@ import java.util.List;
  * behind it. A session belongs to one event loop and runs one operation at a time.
  */
 public interface ShardSession {
+  /** Starts a statement: the following batches belong to it, and read one snapshot. */
+  default void beginStatement(Footprint footprint) {}
+
   /**
    * Runs a batch in parallel, and returns the pages in request order. A {@link Transaction} takes
    * at most one request per shard. A statement puts the first page of all its shards in one batch:

@@ -5,8 +5,10 @@ import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.shard.Cluster;
+import io.cellgate.core.shard.CutOptions;
 import io.cellgate.core.shard.ShardSession;
 import io.cellgate.core.shard.Transaction;
+import io.cellgate.core.shard.TransactionOptions;
 import io.cellgate.router.cache.ReadCache;
 import io.cellgate.router.cache.ResultStore;
 import io.cellgate.router.commit.DirectCommits;
@@ -74,19 +76,18 @@ public final class ClusterClient implements Cluster {
   }
 
   @Override
-  public ShardSession openCut(long minPosition, long maxStalenessNanos) {
-    return new CutSession(this, minPosition, maxStalenessNanos);
+  public ShardSession openCut(CutOptions options) {
+    return new CutSession(this, options);
   }
 
   @Override
-  public void openLongSnapshot(
-      long minPosition, long maxStalenessNanos, Callback<ShardSession> callback) {
-    new CutSession(this, minPosition, maxStalenessNanos).openLongSnapshot(callback);
+  public void openLongSnapshot(CutOptions options, Callback<ShardSession> callback) {
+    new CutSession(this, options).openLongSnapshot(callback);
   }
 
   @Override
-  public Transaction beginTransaction(long minPosition, long lockWaitTimeoutNanos) {
-    return new PrimaryTransaction(this, minPosition, lockWaitTimeoutNanos);
+  public Transaction beginTransaction(TransactionOptions options) {
+    return new PrimaryTransaction(this, options);
   }
 
   @Override

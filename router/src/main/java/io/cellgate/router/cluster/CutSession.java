@@ -8,6 +8,7 @@ import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.shard.Cluster;
+import io.cellgate.core.shard.CutOptions;
 import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.ShardSession;
@@ -38,10 +39,10 @@ final class CutSession implements ShardSession {
   private @Nullable Set<Integer> unfinishedShards;
   private Cancellable retentionTimer = Cancellable.NONE;
 
-  CutSession(ClusterClient client, long minPosition, long maxStalenessNanos) {
+  CutSession(ClusterClient client, CutOptions options) {
     this.client = client;
-    this.minPosition = minPosition;
-    this.maxStalenessNanos = Math.min(maxStalenessNanos, Cluster.MAX_STALENESS_NANOS);
+    this.minPosition = options.minPosition();
+    this.maxStalenessNanos = Math.min(options.maxStalenessNanos(), Cluster.MAX_STALENESS_NANOS);
   }
 
   /** Fixes the cut by retaining it on every shard. Freshness is checked now and never again. */

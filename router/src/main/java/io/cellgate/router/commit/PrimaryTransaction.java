@@ -8,6 +8,7 @@ import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.Transaction;
+import io.cellgate.core.shard.TransactionOptions;
 import io.cellgate.router.cluster.ClusterClient;
 import io.cellgate.router.cluster.ReplicaCall;
 import io.cellgate.router.cluster.ReplyCollector;
@@ -46,10 +47,10 @@ public final class PrimaryTransaction implements Transaction {
   /** Why the transaction ended, if not by its commit. */
   private @Nullable DatabaseException abortCause;
 
-  public PrimaryTransaction(ClusterClient client, long minPosition, long lockWaitTimeoutNanos) {
+  public PrimaryTransaction(ClusterClient client, TransactionOptions options) {
     this.client = client;
-    this.minPosition = minPosition;
-    this.lockWaitTimeoutNanos = lockWaitTimeoutNanos;
+    this.minPosition = options.minPosition();
+    this.lockWaitTimeoutNanos = options.lockWaitTimeoutNanos();
     this.id = client.createId();
   }
 

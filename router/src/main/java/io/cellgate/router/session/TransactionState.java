@@ -4,8 +4,11 @@ import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.shard.Cluster;
+import io.cellgate.core.shard.CutOptions;
+import io.cellgate.core.shard.Footprint;
 import io.cellgate.core.shard.ShardSession;
 import io.cellgate.core.shard.Transaction;
+import io.cellgate.core.shard.TransactionOptions;
 import io.cellgate.mysql.StatusFlags;
 import io.cellgate.router.variables.SessionSettings;
 import io.cellgate.sql.ast.AccessLevel;
@@ -144,8 +147,7 @@ public final class TransactionState {
     Catalog cached = state.getCatalog();
     minPosition = Math.max(state.getPosition(), cached.getPosition());
     state.loop.cluster.openLongSnapshot(
-        minPosition,
-        state.getSettings().maxStalenessNanos,
+        new CutOptions(minPosition, state.getSettings().maxStalenessNanos),
         Callback.of(
             snapshot -> attachLongSnapshot(snapshot, cached, callback),
             error -> endWithError(error, callback)));
@@ -187,6 +189,7 @@ public final class TransactionState {
           "position_token is newer than this transaction's snapshot; start a new transaction");
     }
     state.countStatement(transaction != null);
+    current.beginStatement(writes ? Footprint.LOCK : Footprint.READ);
     if (transaction != null) {
       statementSavepoint = transaction.createSavepoint();
     }
@@ -328,11 +331,13 @@ public final class TransactionState {
       if (refusal != null) {
         throw refusal;
       }
-      transaction = cluster.beginTransaction(minPosition, settings.lockWaitTimeoutNanos);
+      transaction =
+          cluster.beginTransaction(
+              new TransactionOptions(minPosition, settings.lockWaitTimeoutNanos));
       savepoints.setStartId(transaction.createSavepoint());
       return attachSession(transaction);
     }
-    ShardSession cut = cluster.openCut(minPosition, settings.maxStalenessNanos);
+    ShardSession cut = cluster.openCut(new CutOptions(minPosition, settings.maxStalenessNanos));
     if (refusal != null) {
       // An answer from the cache costs no more than the refusal.
       cut.restrictToCache(refusal);

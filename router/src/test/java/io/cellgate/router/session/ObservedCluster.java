@@ -4,10 +4,12 @@ import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.shard.Cluster;
+import io.cellgate.core.shard.CutOptions;
 import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.ShardSession;
 import io.cellgate.core.shard.Transaction;
+import io.cellgate.core.shard.TransactionOptions;
 import io.cellgate.sql.program.ProgramDecoder;
 import io.cellgate.sql.testing.MemoryCluster;
 import java.util.List;
@@ -65,29 +67,28 @@ final class ObservedCluster implements Cluster {
   }
 
   @Override
-  public ShardSession openCut(long minPosition, long maxStalenessNanos) {
+  public ShardSession openCut(CutOptions options) {
     return new ObservedSession(
-        cluster.openCut(minPosition, maxStalenessNanos),
-        new Opening(Kind.CUT, minPosition, maxStalenessNanos));
+        cluster.openCut(options),
+        new Opening(Kind.CUT, options.minPosition(), options.maxStalenessNanos()));
   }
 
   @Override
-  public void openLongSnapshot(
-      long minPosition, long maxStalenessNanos, Callback<ShardSession> callback) {
-    Opening opening = new Opening(Kind.LONG_SNAPSHOT, minPosition, maxStalenessNanos);
+  public void openLongSnapshot(CutOptions options, Callback<ShardSession> callback) {
+    Opening opening =
+        new Opening(Kind.LONG_SNAPSHOT, options.minPosition(), options.maxStalenessNanos());
     cluster.openLongSnapshot(
-        minPosition,
-        maxStalenessNanos,
+        options,
         Callback.of(
             session -> callback.onSuccess(new ObservedSession(session, opening)),
             callback::onFailure));
   }
 
   @Override
-  public Transaction beginTransaction(long minPosition, long lockWaitTimeoutNanos) {
+  public Transaction beginTransaction(TransactionOptions options) {
     return new ObservedSession(
-        cluster.beginTransaction(minPosition, lockWaitTimeoutNanos),
-        new Opening(Kind.TRANSACTION, minPosition, lockWaitTimeoutNanos));
+        cluster.beginTransaction(options),
+        new Opening(Kind.TRANSACTION, options.minPosition(), options.lockWaitTimeoutNanos()));
   }
 
   @Override

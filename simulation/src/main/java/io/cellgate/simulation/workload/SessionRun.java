@@ -6,9 +6,11 @@ import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.shard.Cluster;
+import io.cellgate.core.shard.CutOptions;
 import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardSession;
 import io.cellgate.core.shard.Transaction;
+import io.cellgate.core.shard.TransactionOptions;
 import io.cellgate.simulation.runtime.InvariantViolation;
 import io.cellgate.simulation.runtime.Scheduler;
 import io.cellgate.simulation.workload.SessionPlan.Mode;
@@ -50,14 +52,14 @@ final class SessionRun {
   void start() {
     Cluster cluster = gateway.cluster();
     switch (plan.mode()) {
-      case CUT -> handleOpened(cluster.openCut(plan.token(), plan.limitNanos()));
+      case CUT -> handleOpened(cluster.openCut(new CutOptions(plan.token(), plan.limitNanos())));
       case LONG_SNAPSHOT ->
           cluster.openLongSnapshot(
-              plan.token(),
-              plan.limitNanos(),
+              new CutOptions(plan.token(), plan.limitNanos()),
               createCallback(this::handleOpened, this::finishSession));
       case AUTOCOMMIT, DIRECT_AUTOCOMMIT, COMMIT, ROLLBACK ->
-          handleOpened(cluster.beginTransaction(plan.token(), plan.limitNanos()));
+          handleOpened(
+              cluster.beginTransaction(new TransactionOptions(plan.token(), plan.limitNanos())));
     }
   }
 

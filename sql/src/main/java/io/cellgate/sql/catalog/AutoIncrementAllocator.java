@@ -10,6 +10,7 @@ import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.core.shard.ShardView;
+import io.cellgate.core.shard.TransactionOptions;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.schema.ColumnDefinition;
 import io.cellgate.sql.schema.TableDefinition;
@@ -196,7 +197,9 @@ public final class AutoIncrementAllocator {
       request.table().getGuard().writeTo(arguments);
       arguments.writeLong(tableId).writeLong(request.floor()).writeLong(size);
       Sessions.executeAndCommit(
-          request.cluster().beginTransaction(0, Sessions.LOCK_WAIT_TIMEOUT_NANOS),
+          request
+              .cluster()
+              .beginTransaction(new TransactionOptions(0, Sessions.LOCK_WAIT_TIMEOUT_NANOS)),
           CatalogPrograms.Kind.RESERVE_IDS.createRequest(
               Math.floorMod(tableId, request.cluster().getShardCount()), arguments.toByteArray()),
           Callback.of(

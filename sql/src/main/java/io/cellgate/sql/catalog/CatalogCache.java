@@ -11,7 +11,9 @@ import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.shard.Cluster;
+import io.cellgate.core.shard.CutOptions;
 import io.cellgate.core.shard.ShardSession;
+import io.cellgate.core.shard.TransactionOptions;
 import io.cellgate.sql.SqlError;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
@@ -102,7 +104,8 @@ public final class CatalogCache {
       onUnavailable.run();
       return;
     }
-    ShardSession session = cluster.beginTransaction(0, PRIMARY_TIMEOUT_NANOS);
+    ShardSession session =
+        cluster.beginTransaction(new TransactionOptions(0, PRIMARY_TIMEOUT_NANOS));
     Cancellable timeout = loop.schedule(PRIMARY_TIMEOUT_NANOS, session::close);
     readAndClose(
         session,
@@ -137,7 +140,7 @@ public final class CatalogCache {
             ? callback::onFailure
             : _ -> readFromReplicas(cluster, shards.subList(1, shards.size()), callback);
     readAndClose(
-        cluster.openCut(0, Cluster.MAX_STALENESS_NANOS),
+        cluster.openCut(new CutOptions(0, Cluster.MAX_STALENESS_NANOS)),
         shards.getFirst(),
         Callback.of(callback::onSuccess, onFailure));
   }

@@ -9,6 +9,7 @@ import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.core.shard.Transaction;
+import io.cellgate.core.shard.TransactionOptions;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -45,7 +46,8 @@ final class DdlOperation {
       BiConsumer<Transaction, Callback<T>> body,
       Callback<T> callback) {
     new Attempts<>(
-            () -> cluster.beginTransaction(minPosition, lockWaitTimeoutNanos),
+            () ->
+                cluster.beginTransaction(new TransactionOptions(minPosition, lockWaitTimeoutNanos)),
             retryableErrors,
             body,
             callback)

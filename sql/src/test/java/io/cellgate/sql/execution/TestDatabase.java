@@ -7,9 +7,11 @@ import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.shard.Cluster;
+import io.cellgate.core.shard.CutOptions;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.shard.ShardSession;
 import io.cellgate.core.shard.Transaction;
+import io.cellgate.core.shard.TransactionOptions;
 import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.catalog.AutoIncrementAllocator;
@@ -107,7 +109,9 @@ final class TestDatabase implements StatementEnvironment {
             ? new ExecutionContext(this, session, false, parameters)
             : switch (plan.getAccess()) {
               case ROUTER -> new ExecutionContext(this, null, false, parameters);
-              case READ -> new ExecutionContext(this, cluster.openCut(0, 0), false, parameters);
+              case READ ->
+                  new ExecutionContext(
+                      this, cluster.openCut(new CutOptions(0, 0)), false, parameters);
               case LOCK, WRITE -> new ExecutionContext(this, beginTransaction(), true, parameters);
             };
     return new TestStatement(plan, context);
@@ -129,7 +133,7 @@ final class TestDatabase implements StatementEnvironment {
   }
 
   Transaction beginTransaction() {
-    return cluster.beginTransaction(0, 0);
+    return cluster.beginTransaction(new TransactionOptions(0, 0));
   }
 
   void advanceClock(Duration duration) {

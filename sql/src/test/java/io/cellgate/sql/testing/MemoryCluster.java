@@ -2,10 +2,12 @@ package io.cellgate.sql.testing;
 
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.shard.Cluster;
+import io.cellgate.core.shard.CutOptions;
 import io.cellgate.core.shard.ShardProgram;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.ShardSession;
 import io.cellgate.core.shard.Transaction;
+import io.cellgate.core.shard.TransactionOptions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -78,20 +80,19 @@ public final class MemoryCluster implements Cluster {
   }
 
   @Override
-  public ShardSession openCut(long minPosition, long maxStalenessNanos) {
+  public ShardSession openCut(CutOptions options) {
     return new MemoryCut(new MemorySession(this, true));
   }
 
   @Override
-  public void openLongSnapshot(
-      long minPosition, long maxStalenessNanos, Callback<ShardSession> callback) {
+  public void openLongSnapshot(CutOptions options, Callback<ShardSession> callback) {
     MemorySession session = new MemorySession(this, true);
     session.takeSnapshot();
     executor.accept(() -> callback.onSuccess(new MemoryCut(session)));
   }
 
   @Override
-  public Transaction beginTransaction(long minPosition, long lockWaitTimeoutNanos) {
+  public Transaction beginTransaction(TransactionOptions options) {
     return new MemorySession(this, false);
   }
 
