@@ -9,13 +9,17 @@ import java.util.List;
 
 /**
  * The payload of a log entry. The primary makes every decision before it appends, so applying a
- * command never fails. A large one is logged as {@link Fragments}. The tag is also the stored
- * format's version: a new layout takes a new tag.
+ * command never fails. A large one is logged as {@link Fragments}. The first byte has the tag in
+ * its low {@link #TAG_BITS} bits, and the format version minus 1 above them. A new or changed
+ * command takes a new tag; a change to all of them, a new version.
  */
 public sealed interface Command {
+  int FORMAT_VERSION = 1;
+  int TAG_BITS = 5;
+
   void writeTo(ByteWriter writer);
 
-  /** Returns a buffer size that spares a large command the replicas of a growing buffer. */
+  /** Returns a buffer size that spares a large command the copies of a growing buffer. */
   default int estimateBytes() {
     return 64;
   }
@@ -27,7 +31,12 @@ public sealed interface Command {
   }
 
   static Command readFrom(ByteReader reader) {
-    int tag = reader.readByte();
+    int header = reader.readByte();
+    int version = (header >> TAG_BITS) + 1;
+    if (version != FORMAT_VERSION) {
+      throw new IllegalStateException("log command format " + version + " is from a newer release");
+    }
+    int tag = header & ((1 << TAG_BITS) - 1);
     return switch (tag) {
       case Commit.TAG ->
           new Commit(TransactionId.readFrom(reader), WriteSet.readFrom(reader), reader.readBytes());

@@ -10,11 +10,14 @@ import java.util.function.BiConsumer;
 
 /** The node's own keys in the engine: 0xFF, a tag, and for some a transaction id. */
 enum MetadataKey {
-  /** The last entry that the engine reflects. */
+  /** The last entry that the engine reflects, and then {@link #FORMAT_VERSION}. */
   STORED_ENTRY('E'),
   WATERMARK('H'),
   OUTCOME('O'),
   PREPARE('P');
+
+  /** The version of these keys and their values. An engine that stores none has version 1. */
+  static final int FORMAT_VERSION = 1;
 
   private final byte tag;
 

@@ -76,7 +76,17 @@ public final class ShardState {
   /** Returns the last entry that {@code engine} reflects. */
   public static EntryId readStoredEntry(KeyValueReader engine) {
     byte[] value = engine.get(MetadataKey.STORED_ENTRY.getKey());
-    return value == null ? EntryId.NONE : EntryId.readFrom(new ByteReader(value));
+    if (value == null) {
+      return EntryId.NONE;
+    }
+    ByteReader reader = new ByteReader(value);
+    EntryId stored = EntryId.readFrom(reader);
+    int version = reader.getRemaining() == 0 ? 1 : reader.readByte();
+    if (version > MetadataKey.FORMAT_VERSION) {
+      throw new IllegalStateException(
+          "engine metadata format " + version + " is from a newer release");
+    }
+    return stored;
   }
 
   /**
@@ -212,6 +222,7 @@ public final class ShardState {
         change -> {
           ByteWriter value = new ByteWriter();
           new EntryId(change.term(), change.index(), change.position()).writeTo(value);
+          value.writeByte(MetadataKey.FORMAT_VERSION);
           return new Write(MetadataKey.STORED_ENTRY.getKey(), value.toByteArray());
         });
   }

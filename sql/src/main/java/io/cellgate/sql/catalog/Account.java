@@ -10,13 +10,13 @@ public record Account(String user, PasswordHash passwordHash, AccessLevel level)
   public static final String ROOT_USER = "root";
 
   void writeTo(ByteWriter writer) {
-    writer.writeString(user).writeString(passwordHash.encode()).writeEnum(level);
+    writer.writeString(user).writeString(passwordHash.encode()).writeByte(level.getStoredCode());
   }
 
   static Account readFrom(ByteReader reader) {
     return new Account(
         reader.readString(),
         PasswordHash.parse(reader.readString()),
-        reader.readEnum(AccessLevel.values()));
+        AccessLevel.fromStoredCode(reader.readByte()));
   }
 }

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  * unreachable. Values that compare equal hash equally, whatever their column types.
  */
 public final class ShardHash {
+  /** Each table definition stores the version of the function that placed its rows. */
+  static final int VERSION = 1;
+
   private static final long FNV_OFFSET_BASIS = 0xCBF29CE484222325L;
   private static final long FNV_PRIME = 0x100000001B3L;
 

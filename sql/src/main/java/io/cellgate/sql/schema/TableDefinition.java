@@ -24,7 +24,8 @@ public record TableDefinition(
     int shardKeyColumn,
     Collation collation,
     String comment) {
-  private static final int FORMAT_VERSION = 1;
+  /** Format 1 has no shard hash version, and implies hash version 1. */
+  private static final int FORMAT_VERSION = 2;
 
   public TableDefinition {
     columns = List.copyOf(columns);
@@ -50,7 +51,8 @@ public record TableDefinition(
   }
 
   public void writeTo(ByteWriter writer) {
-    writer.writeByte(FORMAT_VERSION).writeVarLong(id).writeString(database).writeString(name);
+    writer.writeByte(FORMAT_VERSION).writeByte(ShardHash.VERSION);
+    writer.writeVarLong(id).writeString(database).writeString(name);
     writer.writeList(columns, ColumnDefinition::writeTo);
     writer.writeList(indexes, IndexDefinition::writeTo);
     writer.writeVarInt(shardKeyColumn).writeEnum(collation).writeString(comment);
@@ -58,8 +60,12 @@ public record TableDefinition(
 
   public static TableDefinition readFrom(ByteReader reader) {
     int version = reader.readByte();
-    if (version != FORMAT_VERSION) {
+    if (version < 1 || version > FORMAT_VERSION) {
       throw ClusterError.INTERNAL.toException("Unknown table definition format " + version);
+    }
+    int hashVersion = version == 1 ? 1 : reader.readByte();
+    if (hashVersion != ShardHash.VERSION) {
+      throw ClusterError.INTERNAL.toException("Unknown shard hash version " + hashVersion);
     }
     return new TableDefinition(
         reader.readVarLong(),
