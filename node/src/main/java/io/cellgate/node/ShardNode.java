@@ -321,6 +321,7 @@ public final class ShardNode {
         case Request.AtCut request -> reads.submit(call, request);
         case Request.ForRetainedSnapshot request ->
             snapshotReads.handle(call, request, primary != null);
+        case Request.GetLastPosition _ -> reads.sendLastPosition(call);
         case Request.Committed committed ->
             state.recordCommit(committed.commitId(), committed.commitPosition());
         case Request.InDoubt _ ->

@@ -218,6 +218,11 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public EntryId getLastAppended() {
+    return log.getLast();
+  }
+
+  @Override
   public EntryId getCommitted() {
     return replica.getCommitted();
   }

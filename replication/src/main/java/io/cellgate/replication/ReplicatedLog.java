@@ -40,6 +40,9 @@ public interface ReplicatedLog {
   /** Returns the primary of {@link #getTerm} as an index into the shard's replicas, or -1. */
   int getPrimaryIndex();
 
+  /** Returns the last entry of this replica's log, committed or not. */
+  EntryId getLastAppended();
+
   /** Returns the last entry that is known to be committed and that this replica holds. */
   EntryId getCommitted();
 

@@ -104,6 +104,16 @@ public final class ReadService {
     enqueueRead(new PendingRead(call, request, context.loop().nanoTime(), ++lastSequence));
   }
 
+  /**
+   * Answers {@link Request.GetLastPosition}. The commit position would be too low: a follower can
+   * learn of a commit before the primary does.
+   */
+  public void sendLastPosition(Call call) {
+    long position = context.log().getLastAppended().position();
+    call.reply(
+        context.log().hasLease() ? new Reply.LastPosition(position) : new Reply.Unavailable(false));
+  }
+
   /** Returns whether this replica is verified and holds a proof that is within the 5 s bound. */
   public boolean isReadable() {
     long ageNanos = state.getProofs().getAgeNanos(context.loop().nanoTime());

@@ -51,6 +51,7 @@ public final class ClusterClient implements Cluster {
   private final SlowCallDetector slowCalls;
   private final DirectCommits directCommits;
   private final ReadCache readCache;
+  private final StrongCuts strongCuts;
   private final ClientMetrics metrics;
 
   public ClusterClient(
@@ -64,6 +65,7 @@ public final class ClusterClient implements Cluster {
     this.readCache = new ReadCache(this, results);
     this.directCommits = new DirectCommits(this, loop.nanoTime());
     this.slowCalls = new SlowCallDetector(loop);
+    this.strongCuts = new StrongCuts(this);
     this.metrics = ClientMetrics.register(monitor.getCounters());
     // Calls to the old primary then move to its successor without the connection's timeout.
     monitor.addFailoverListener(
@@ -200,6 +202,10 @@ public final class ClusterClient implements Cluster {
 
   public DirectCommits getDirectCommits() {
     return directCommits;
+  }
+
+  public StrongCuts getStrongCuts() {
+    return strongCuts;
   }
 
   ReadCache getReadCache() {

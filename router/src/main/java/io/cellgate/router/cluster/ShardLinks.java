@@ -57,6 +57,15 @@ public final class ShardLinks {
     return primaryIndex < 0 ? null : links.get(primaryIndex);
   }
 
+  /** Like {@link #findPrimary}, but null if the primary has stopped reporting. */
+  @Nullable NodeLink findResponsivePrimary() {
+    ShardRoute route = monitor.getRoute(shard);
+    int primaryIndex = route.primaryIndex();
+    return primaryIndex < 0 || route.getRank(primaryIndex, 0) == Rank.UNRESPONSIVE
+        ? null
+        : links.get(primaryIndex);
+  }
+
   Rank getRank(int replicaIndex, long position) {
     return monitor.getRoute(shard).getRank(replicaIndex, position);
   }

@@ -102,6 +102,11 @@ final class ObservedLog implements ReplicatedLog {
   }
 
   @Override
+  public EntryId getLastAppended() {
+    return log.getLastAppended();
+  }
+
+  @Override
   public EntryId getCommitted() {
     return log.getCommitted();
   }

@@ -23,6 +23,7 @@ public sealed interface Reply extends Message {
               reader.readLong(),
               reader.readList(KeyChange::readFrom));
       case Reached.TAG -> new Reached(reader.readVarLong());
+      case LastPosition.TAG -> new LastPosition(reader.readLong());
       case TooOld.TAG -> new TooOld(reader.readLong());
       case Failed.TAG -> new Failed(DatabaseException.readFrom(reader));
       case Executed.TAG ->
@@ -103,6 +104,16 @@ public sealed interface Reply extends Message {
     @Override
     public void writeTo(ByteWriter writer) {
       writer.writeByte(TAG).writeVarLong(logIndex);
+    }
+  }
+
+  /** Every acknowledged write of the shard has a record at or below {@code position}. */
+  record LastPosition(long position) implements Reply {
+    static final int TAG = 70;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TAG).writeLong(position);
     }
   }
 

@@ -36,6 +36,7 @@ public sealed interface Request extends Message {
       case GetChanges.TAG -> new GetChanges(ReadOptions.readFrom(reader), reader.readLong());
       case GetOutcome.TAG ->
           new GetOutcome(ReadOptions.readFrom(reader), TransactionId.readFrom(reader));
+      case GetLastPosition.TAG -> new GetLastPosition();
       case InDoubt.TAG -> InDoubt.readFields(reader);
       case Committed.TAG -> new Committed(TransactionId.readFrom(reader), reader.readLong());
       case Execute.TAG -> Execute.readFields(reader);
@@ -253,6 +254,19 @@ public sealed interface Request extends Message {
     public void writeTo(ByteWriter writer) {
       options.writeTo(writer.writeByte(TAG));
       commitId.writeTo(writer);
+    }
+  }
+
+  /**
+   * Asks a primary for the position of its last appended entry. Answered at once, by {@link
+   * Reply.LastPosition} under a lease and otherwise by {@link Reply.Unavailable}.
+   */
+  record GetLastPosition() implements Request {
+    static final int TAG = 70;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TAG);
     }
   }
 

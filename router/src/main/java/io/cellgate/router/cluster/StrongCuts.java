@@ -1,0 +1,135 @@
+package io.cellgate.router.cluster;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.core.runtime.EventLoop;
+import io.cellgate.transport.protocol.NodeLink;
+import io.cellgate.transport.protocol.Reply;
+import io.cellgate.transport.protocol.Request;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * One event loop's rounds to the primaries. A round uses only requests that were sent after it
+ * began, and all rounds that wait for a shard share its next request. See journal/strong-cuts.md.
+ */
+public final class StrongCuts {
+  /** A round ends without the shards that have not answered by then. */
+  private static final long ROUND_TIMEOUT_NANOS = MILLISECONDS.toNanos(600);
+
+  private static final long MIN_REQUEST_INTERVAL_NANOS = MILLISECONDS.toNanos(2);
+
+  /** Limits a loop to 5,000 overlapping requests per second, whatever the number of shards. */
+  private static final long REQUEST_INTERVAL_NANOS_PER_SHARD = MICROSECONDS.toNanos(200);
+
+  private final ClusterClient client;
+  private final EventLoop loop;
+  private final List<Integer> allShards;
+  private final List<ShardQueue> queues;
+  private final long requestIntervalNanos;
+
+  StrongCuts(ClusterClient client) {
+    this.client = client;
+    this.loop = client.getLoop();
+    this.allShards = IntStream.range(0, client.getShardCount()).boxed().toList();
+    this.queues = allShards.stream().map(ShardQueue::new).toList();
+    this.requestIntervalNanos =
+        Math.max(MIN_REQUEST_INTERVAL_NANOS, allShards.size() * REQUEST_INTERVAL_NANOS_PER_SHARD);
+  }
+
+  /** Starts a round to all shards. It never fails, and {@code callback} runs once and later. */
+  public void startRound(Consumer<StrongCut> callback) {
+    startRound(allShards, callback);
+  }
+
+  /** Starts a round to {@code shards}, which are distinct and at least one. */
+  public void startRound(Collection<Integer> shards, Consumer<StrongCut> callback) {
+    Round round = new Round(shards.size(), callback);
+    shards.forEach(shard -> queues.get(shard).addRound(round));
+  }
+
+  private final class Round {
+    private final Consumer<StrongCut> callback;
+    private final Map<Integer, Long> limitByShard = new HashMap<>();
+    private final Cancellable timer = loop.schedule(ROUND_TIMEOUT_NANOS, this::finishRound);
+    private int missingCount;
+    private long position;
+
+    Round(int shardCount, Consumer<StrongCut> callback) {
+      this.missingCount = shardCount;
+      this.callback = callback;
+    }
+
+    void recordReply(int shard, Reply reply) {
+      if (missingCount == 0) {
+        return;
+      }
+      if (reply instanceof Reply.LastPosition(long limit)) {
+        limitByShard.put(shard, limit);
+        position = Math.max(position, limit);
+      }
+      if (--missingCount == 0) {
+        timer.cancel();
+        finishRound();
+      }
+    }
+
+    private void finishRound() {
+      missingCount = 0;
+      callback.accept(
+          new StrongCut(position, limitByShard.size() == allShards.size(), limitByShard));
+    }
+  }
+
+  /** The rounds that wait for the next request to one shard's primary. */
+  private final class ShardQueue {
+    private final int shard;
+    private List<Round> rounds = new ArrayList<>();
+    private int outstandingCount;
+    private long lastSendNanoTime;
+
+    ShardQueue(int shard) {
+      this.shard = shard;
+    }
+
+    void addRound(Round round) {
+      rounds.add(round);
+      if (rounds.size() > 1) {
+        return;
+      }
+      long delayNanos = lastSendNanoTime + requestIntervalNanos - loop.nanoTime();
+      if (outstandingCount > 0 && delayNanos > 0) {
+        loop.schedule(delayNanos, this::sendRequest);
+      } else {
+        loop.execute(this::sendRequest);
+      }
+    }
+
+    private void sendRequest() {
+      List<Round> recipients = rounds;
+      rounds = new ArrayList<>();
+      Consumer<Reply> onReply =
+          reply -> recipients.forEach(round -> round.recordReply(shard, reply));
+      NodeLink primary = client.getLinks(shard).findResponsivePrimary();
+      if (primary == null) {
+        onReply.accept(new Reply.Unavailable(false));
+        return;
+      }
+      outstandingCount++;
+      lastSendNanoTime = loop.nanoTime();
+      primary.call(
+          new Request.GetLastPosition(),
+          reply -> {
+            outstandingCount--;
+            onReply.accept(reply);
+          });
+    }
+  }
+}
