@@ -134,8 +134,6 @@ final class StatementDispatcher {
       case SessionStatement.UnlockTables _ -> unlockTables();
       case SessionStatement.SetVariables set ->
           new VariableAssignment(state, responder).setVariables(set.settings(), parameters);
-      case SessionStatement.SetTransaction set ->
-          new VariableAssignment(state, responder).setTransaction(set);
       case SessionStatement.ShowVariables show ->
           queries.run(StatusQueries.showVariables(show, state), parameters);
       case SessionStatement.ShowStatus show ->
@@ -154,13 +152,14 @@ final class StatementDispatcher {
     if (transaction.isLost()) {
       transaction.end();
     }
-    commitAndRun(() -> {
-      if (begin.consistentSnapshot()) {
-        transaction.beginLongSnapshot(responder.continueWith(_ -> recordLongSnapshotCut()));
-      } else {
-        runAndSendOk(() -> transaction.begin(begin.readOnly()));
-      }
-    });
+    transaction.commitKeepingCharacteristics(
+        responder.continueWith(_ -> {
+          if (begin.consistentSnapshot()) {
+            transaction.beginLongSnapshot(responder.continueWith(_ -> recordLongSnapshotCut()));
+          } else {
+            runAndSendOk(() -> transaction.begin(begin.readOnly()));
+          }
+        }));
   }
 
   private void recordLongSnapshotCut() {

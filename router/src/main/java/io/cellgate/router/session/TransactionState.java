@@ -38,8 +38,11 @@ public final class TransactionState {
   private Kind kind = Kind.AUTOCOMMIT;
   private @Nullable Semaphore heldPermits;
 
-  /** From SET TRANSACTION, for the next transaction only. */
-  private @Nullable Boolean isNextReadOnly;
+  /** Has no null component while a transaction is open, so that SET SESSION cannot change it. */
+  private TransactionCharacteristics characteristics = TransactionCharacteristics.OF_SESSION;
+
+  /** Whether a statement has opened a session, which consumes {@link #characteristics}. */
+  private boolean hasOpenedSession;
 
   private @Nullable ShardSession session;
 
@@ -109,8 +112,13 @@ public final class TransactionState {
     };
   }
 
-  public void setNextReadOnly(@Nullable Boolean isReadOnly) {
-    isNextReadOnly = isReadOnly;
+  public TransactionCharacteristics getCharacteristics() {
+    return characteristics;
+  }
+
+  /** Sets the characteristics of the next transaction. No transaction is open. */
+  public void setCharacteristics(TransactionCharacteristics next) {
+    characteristics = next;
   }
 
   /** Returns whether the open transaction, or else the next one, refuses writes. */
@@ -118,7 +126,7 @@ public final class TransactionState {
     if (isOpen()) {
       return kind != Kind.READ_WRITE;
     }
-    return isNextReadOnly == null ? state.getSettings().isReadOnly : isNextReadOnly;
+    return characteristics.isReadOnly(state.getSettings());
   }
 
   /** Returns whether a SELECT would now run on primaries. */
@@ -132,13 +140,16 @@ public final class TransactionState {
 
   /** Opens a transaction. {@code isReadOnly} is null if the statement names no access mode. */
   void begin(@Nullable Boolean isReadOnly) {
-    if ((isReadOnly == null ? isReadOnly() : isReadOnly)
-        || !state.hasAccess(AccessLevel.READ_WRITE)) {
+    boolean refusesWrites = isReadOnly == null ? isReadOnly() : isReadOnly;
+    if (refusesWrites || !state.hasAccess(AccessLevel.READ_WRITE)) {
       kind = Kind.READ_ONLY;
     } else {
       acquirePermit(state.server.transactionPermits, "open read-write transactions");
       kind = Kind.READ_WRITE;
     }
+    characteristics =
+        new TransactionCharacteristics(
+            characteristics.getIsolation(state.getSettings()), refusesWrites);
   }
 
   void beginLongSnapshot(Callback<Long> callback) {
@@ -236,7 +247,7 @@ public final class TransactionState {
 
   /** Notes that the client receives {@code error}. As in MySQL, 1213 ends the transaction. */
   void reportFailure(DatabaseException error) {
-    if (!isOpen() || error.hasCode(ClusterError.CONFLICT)) {
+    if (isOpen() ? error.hasCode(ClusterError.CONFLICT) : hasOpenedSession) {
       end();
     }
   }
@@ -264,16 +275,27 @@ public final class TransactionState {
       transaction.commit(Callback.of(onCommit, error -> endWithError(error, callback)));
       return;
     }
-    if (isOpen()) {
-      end();
-    }
+    end();
     callback.onSuccess(state.getPosition());
+  }
+
+  /** Commits for BEGIN and SET autocommit, which pass the characteristics on, as in MySQL. */
+  public void commitKeepingCharacteristics(Callback<Long> callback) {
+    TransactionCharacteristics kept = characteristics;
+    commit(
+        Callback.of(
+            position -> {
+              characteristics = kept;
+              callback.onSuccess(position);
+            },
+            callback::onFailure));
   }
 
   /** Ends the transaction, and rolls back what is not committed. Idempotent. */
   void end() {
     kind = Kind.AUTOCOMMIT;
-    isNextReadOnly = null;
+    characteristics = TransactionCharacteristics.OF_SESSION;
+    hasOpenedSession = false;
     lossCause = null;
     savepoints.clear();
     if (heldPermits != null) {
@@ -333,7 +355,10 @@ public final class TransactionState {
       }
       transaction =
           cluster.beginTransaction(
-              new TransactionOptions(minPosition, settings.lockWaitTimeoutNanos));
+              new TransactionOptions(
+                  minPosition,
+                  settings.lockWaitTimeoutNanos,
+                  characteristics.getIsolation(settings)));
       savepoints.setStartId(transaction.createSavepoint());
       return attachSession(transaction);
     }
@@ -347,6 +372,7 @@ public final class TransactionState {
 
   private ShardSession attachSession(ShardSession opened) {
     session = opened;
+    hasOpenedSession = true;
     ReadLog readLog = state.server.readLog;
     if (readLog != null) {
       int connectionId = state.connection.getId();

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.cellgate.core.shard.IsolationLevel;
 import io.cellgate.router.variables.SystemVariables.Definition;
 import io.cellgate.sql.type.Collation;
 import io.cellgate.sql.type.Values;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class SessionSettings {
   public final boolean isAutocommit;
   public final boolean isReadOnly;
+  public final IsolationLevel isolation;
   public final boolean readsPrimaries;
   public final boolean keepsZeroAutoIncrement;
   public final long maxStalenessNanos;
@@ -40,6 +42,7 @@ public final class SessionSettings {
     this.changedValues = changedValues;
     isAutocommit = getLong(SystemVariables.AUTOCOMMIT) != 0;
     isReadOnly = getLong(SystemVariables.TRANSACTION_READ_ONLY) != 0;
+    isolation = VariableValues.toIsolationLevel(getText(SystemVariables.TRANSACTION_ISOLATION));
     readsPrimaries = getText(SystemVariables.READ_MODE).equals("primary");
     keepsZeroAutoIncrement =
         getText(SystemVariables.SQL_MODE).contains(VariableValues.NO_AUTO_VALUE_ON_ZERO);

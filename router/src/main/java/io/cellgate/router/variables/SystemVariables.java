@@ -79,7 +79,8 @@ public final class SystemVariables {
     defineVariable(
         TRANSACTION_ISOLATION,
         "REPEATABLE-READ",
-        VariableValues.acceptOneOf("REPEATABLE-READ", "READ-COMMITTED", "READ-UNCOMMITTED"));
+        VariableValues.acceptOneOf(
+            "READ-UNCOMMITTED", "READ-COMMITTED", "REPEATABLE-READ", "SERIALIZABLE"));
     definitions.put("tx_read_only", getDefinition(TRANSACTION_READ_ONLY));
     definitions.put("tx_isolation", getDefinition(TRANSACTION_ISOLATION));
     defineInteger(LOCK_WAIT_TIMEOUT, 50, 1, SECONDS_PER_YEAR);

@@ -1,18 +1,20 @@
 package io.cellgate.router.variables;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cellgate.router.session.AccessControl;
 import io.cellgate.router.session.ConstantEvaluator;
 import io.cellgate.router.session.Responder;
 import io.cellgate.router.session.SessionState;
+import io.cellgate.router.session.TransactionCharacteristics;
 import io.cellgate.router.session.TransactionState;
 import io.cellgate.router.variables.SystemVariables.Converter;
 import io.cellgate.router.variables.SystemVariables.Definition;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.AccessLevel;
 import io.cellgate.sql.ast.Expression;
-import io.cellgate.sql.ast.SessionStatement;
 import io.cellgate.sql.ast.SessionStatement.NamesSetting;
-import io.cellgate.sql.ast.SessionStatement.SetTransaction;
+import io.cellgate.sql.ast.SessionStatement.Scope;
 import io.cellgate.sql.ast.SessionStatement.Setting;
 import io.cellgate.sql.ast.SessionStatement.SystemVariableSetting;
 import io.cellgate.sql.ast.SessionStatement.UserVariableSetting;
@@ -33,12 +35,14 @@ public final class VariableAssignment {
   private final Responder responder;
   private final Map<String, @Nullable Object> systemValues = new LinkedHashMap<>();
   private final Map<String, @Nullable Object> userValues = new HashMap<>();
+  private TransactionCharacteristics characteristics;
   private long tokenPosition;
 
   public VariableAssignment(SessionState state, Responder responder) {
     this.state = state;
     this.transaction = state.transaction;
     this.responder = responder;
+    this.characteristics = transaction.getCharacteristics();
   }
 
   public void setVariables(List<Setting> settings, @Nullable Object[] parameters) {
@@ -47,41 +51,42 @@ public final class VariableAssignment {
       switch (setting) {
         case UserVariableSetting(String name, Expression value) ->
             userValues.put(name, evaluator.evaluate(value));
-        case SystemVariableSetting(String name, boolean global, Expression value) -> {
-          checkNotGlobal(global);
-          addValue(
-              name,
-              value instanceof Expression.Default
-                  ? getDefinition(name).defaultValue()
-                  : evaluator.evaluate(value));
-        }
+        case SystemVariableSetting(String name, Scope scope, Expression value) ->
+            addSystemValue(
+                name,
+                scope,
+                value instanceof Expression.Default
+                    ? getDefinition(name).defaultValue()
+                    : evaluator.evaluate(value));
         case NamesSetting names -> addNames(names);
       }
     }
     applyValues();
   }
 
-  public void setTransaction(SetTransaction statement) {
-    checkNotGlobal(statement.scope() == SessionStatement.Scope.GLOBAL);
-    if (statement.isolationLevel() != null) {
-      addValue(SystemVariables.TRANSACTION_ISOLATION, statement.isolationLevel());
+  private void addSystemValue(String name, Scope scope, @Nullable Object value) {
+    if (scope == Scope.GLOBAL) {
+      throw SqlError.unsupported("SET GLOBAL; set the variable in each session");
     }
-    Boolean isReadOnly = statement.readOnly();
-    if (statement.scope() == SessionStatement.Scope.SESSION) {
-      if (isReadOnly != null) {
-        addValue(SystemVariables.TRANSACTION_READ_ONLY, Values.fromBoolean(isReadOnly));
+    String canonicalName = getDefinition(name).name();
+    boolean isIsolation = canonicalName.equals(SystemVariables.TRANSACTION_ISOLATION);
+    if (!isIsolation && !canonicalName.equals(SystemVariables.TRANSACTION_READ_ONLY)) {
+      addValue(name, value);
+    } else if (scope == Scope.SESSION) {
+      addValue(name, value);
+      characteristics =
+          isIsolation ? characteristics.withIsolation(null) : characteristics.withReadOnly(null);
+    } else {
+      Object converted = requireNonNull(convertValue(name, value));
+      if (transaction.isOpen()) {
+        throw SqlError.TRANSACTION_IN_PROGRESS.toException(
+            "Transaction characteristics can't be changed while a transaction is in progress");
       }
-      applyValues();
-      return;
+      characteristics =
+          isIsolation
+              ? characteristics.withIsolation(VariableValues.toIsolationLevel((String) converted))
+              : characteristics.withReadOnly(Values.isTrue(converted));
     }
-    if (transaction.isOpen()) {
-      throw SqlError.TRANSACTION_IN_PROGRESS.toException(
-          "Transaction characteristics can't be changed while a transaction is in progress");
-    }
-    if (isReadOnly != null) {
-      transaction.setNextReadOnly(isReadOnly);
-    }
-    responder.sendOk();
   }
 
   private void addNames(NamesSetting names) {
@@ -99,13 +104,16 @@ public final class VariableAssignment {
       tokenPosition = Math.max(tokenPosition, state.decodeToken(token));
       return;
     }
-    Definition definition = getDefinition(name);
-    Converter converter = definition.converter();
+    systemValues.put(getDefinition(name).name(), convertValue(name, value));
+  }
+
+  private @Nullable Object convertValue(String name, @Nullable Object value) {
+    Converter converter = getDefinition(name).converter();
     if (converter == null) {
       throw SqlError.READ_ONLY_VARIABLE.toException(
           "Variable '" + name + "' is a read only variable");
     }
-    systemValues.put(definition.name(), converter.convert(name, value));
+    return converter.convert(name, value);
   }
 
   private void applyValues() {
@@ -122,7 +130,7 @@ public final class VariableAssignment {
           "read_mode and max_staleness can't be tightened after a transaction has chosen its cut");
     }
     if (changed.isAutocommit && !current.isAutocommit) {
-      transaction.commit(responder.continueWith(_ -> storeValues(changed)));
+      transaction.commitKeepingCharacteristics(responder.continueWith(_ -> storeValues(changed)));
     } else {
       storeValues(changed);
     }
@@ -131,17 +139,14 @@ public final class VariableAssignment {
   private void storeValues(SessionSettings settings) {
     state.userVariables.assignValues(userValues);
     state.setSettings(settings, systemValues.keySet());
+    if (!transaction.isOpen()) {
+      transaction.setCharacteristics(characteristics);
+    }
     state.raisePosition(tokenPosition);
     responder.sendOk();
   }
 
   private Definition getDefinition(String name) {
     return state.getSettings().getVariables().getDefinition(name);
-  }
-
-  private static void checkNotGlobal(boolean isGlobal) {
-    if (isGlobal) {
-      throw SqlError.unsupported("SET GLOBAL; set the variable in each session");
-    }
   }
 }

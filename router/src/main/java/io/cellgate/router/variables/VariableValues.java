@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.shard.Cluster;
+import io.cellgate.core.shard.IsolationLevel;
 import io.cellgate.router.variables.SystemVariables.Converter;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.type.Collation;
@@ -82,6 +83,15 @@ final class VariableValues {
 
   static Converter acceptOneOf(String... choices) {
     return (name, value) -> findChoice(name, convertText(name, value), List.of(choices));
+  }
+
+  /** READ UNCOMMITTED permits every outcome of READ COMMITTED, at which it runs. */
+  static IsolationLevel toIsolationLevel(String variableValue) {
+    return switch (variableValue) {
+      case "SERIALIZABLE" -> IsolationLevel.SERIALIZABLE;
+      case "REPEATABLE-READ" -> IsolationLevel.REPEATABLE_READ;
+      default -> IsolationLevel.READ_COMMITTED;
+    };
   }
 
   static String convertSqlMode(String name, @Nullable Object value) {

@@ -5,6 +5,7 @@ import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.core.shard.CutOptions;
+import io.cellgate.core.shard.IsolationLevel;
 import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.ShardSession;
@@ -32,6 +33,7 @@ final class ObservedCluster implements Cluster {
   /** The sessions that ran a statement's program, and all long snapshots, oldest first. */
   final List<Opening> openings = new CopyOnWriteArrayList<>();
 
+  final List<IsolationLevel> isolationLevels = new CopyOnWriteArrayList<>();
   final AtomicInteger openSessionCount = new AtomicInteger();
   final AtomicInteger batchCount = new AtomicInteger();
 
@@ -86,6 +88,7 @@ final class ObservedCluster implements Cluster {
 
   @Override
   public Transaction beginTransaction(TransactionOptions options) {
+    isolationLevels.add(options.isolation());
     return new ObservedSession(
         cluster.beginTransaction(options),
         new Opening(Kind.TRANSACTION, options.minPosition(), options.lockWaitTimeoutNanos()));

@@ -1,5 +1,8 @@
 package io.cellgate.router.session;
 
+import static io.cellgate.core.shard.IsolationLevel.READ_COMMITTED;
+import static io.cellgate.core.shard.IsolationLevel.REPEATABLE_READ;
+import static io.cellgate.core.shard.IsolationLevel.SERIALIZABLE;
 import static io.cellgate.router.session.ObservedCluster.Kind.CUT;
 import static io.cellgate.router.session.ObservedCluster.Kind.LONG_SNAPSHOT;
 import static io.cellgate.router.session.ObservedCluster.Kind.TRANSACTION;
@@ -69,8 +72,36 @@ class TransactionTest extends SessionFixture {
   void setTransactionAppliesToNextTransactionOnly() throws SQLException {
     execute(connection, "SET TRANSACTION READ ONLY", "BEGIN", TOTAL);
     assertFails(connection, "SET TRANSACTION READ WRITE", 1568);
-    execute(connection, "BEGIN", TOTAL);
-    assertThat(cluster.takeOpenedKinds()).containsExactly(CUT, TRANSACTION);
+    // As in MySQL, the implicit commit of BEGIN passes the access mode on.
+    execute(connection, "BEGIN", TOTAL, "COMMIT", "BEGIN", TOTAL);
+    assertThat(cluster.takeOpenedKinds()).containsExactly(CUT, CUT, TRANSACTION);
+  }
+
+  @Test
+  void variableWithoutScopeAppliesToNextTransactionOnly() throws SQLException {
+    execute(connection, "SET @@transaction_read_only = 1", "BEGIN");
+    assertFails(connection, INCREMENT, 1792);
+    execute(connection, "COMMIT", INCREMENT);
+  }
+
+  @Test
+  void statementThatFailsBeforeItReadsKeepsTheAccessMode() throws SQLException {
+    execute(connection, "SET TRANSACTION READ ONLY");
+    assertFails(connection, "SELECT * FROM missing", 1146);
+    assertFails(connection, "DELETE FROM stock", 1792);
+    assertFails(connection, "DELETE FROM stock", 1792);
+    execute(connection, TOTAL, INCREMENT);
+  }
+
+  @Test
+  void isolationLevelReachesCluster() throws SQLException {
+    cluster.isolationLevels.clear();
+    execute(connection, "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE", "BEGIN");
+    execute(connection, "SET SESSION TRANSACTION ISOLATION LEVEL READ UNCOMMITTED", INCREMENT);
+    execute(connection, "COMMIT", INCREMENT, "SET @@transaction_isolation = 'REPEATABLE-READ'");
+    execute(connection, INCREMENT, INCREMENT);
+    assertThat(cluster.isolationLevels)
+        .containsExactly(SERIALIZABLE, READ_COMMITTED, REPEATABLE_READ, READ_COMMITTED);
   }
 
   @Test

@@ -53,8 +53,7 @@ class VariablesTest extends SessionFixture {
             "sql_safe_updates = ON",
             "auto_increment_increment = 2",
             "autocommit = 2",
-            "TRANSACTION ISOLATION LEVEL SERIALIZABLE",
-            "transaction_isolation = 'SERIALIZABLE'")) {
+            "transaction_isolation = 'SNAPSHOT'")) {
       assertFails(connection, "SET " + setting, 1231);
     }
     assertFails(connection, "SET GLOBAL wait_timeout = 1", 1235);

@@ -29,16 +29,8 @@ public sealed interface SessionStatement extends Statement {
 
   record UnlockTables() implements SessionStatement {}
 
-  /** SET of variables and character sets. */
+  /** SET of variables, character sets and transaction characteristics. */
   record SetVariables(List<Setting> settings) implements SessionStatement {}
-
-  /**
-   * SET TRANSACTION. A characteristic that is not given is null.
-   *
-   * @param isolationLevel as in {@code @@transaction_isolation}, such as READ-COMMITTED
-   */
-  record SetTransaction(Scope scope, @Nullable String isolationLevel, @Nullable Boolean readOnly)
-      implements SessionStatement {}
 
   /** SHOW VARIABLES. A LIKE pattern arrives as a condition on the column Variable_name. */
   record ShowVariables(boolean global, @Nullable Expression where) implements SessionStatement {}
@@ -57,16 +49,20 @@ public sealed interface SessionStatement extends Statement {
   sealed interface Setting {}
 
   /** A bare word as the value, such as ON, arrives as a string. It can be DEFAULT. */
-  record SystemVariableSetting(String name, boolean global, Expression value) implements Setting {}
+  record SystemVariableSetting(String name, Scope scope, Expression value) implements Setting {}
 
   record UserVariableSetting(String name, Expression value) implements Setting {}
 
   /** SET NAMES or SET CHARACTER SET. DEFAULT arrives as utf8mb4. */
   record NamesSetting(String characterSet, @Nullable String collation) implements Setting {}
 
-  /** What SET TRANSACTION applies to. */
+  /** What the assignment of a system variable applies to. */
   enum Scope {
-    NEXT_TRANSACTION,
+    /**
+     * From {@code SET TRANSACTION} or {@code SET @@name}: the next transaction for one of its
+     * characteristics, and the session for any other variable.
+     */
+    DEFAULT,
     SESSION,
     GLOBAL
   }

@@ -5,6 +5,7 @@ import io.cellgate.sql.ast.Literal;
 import io.cellgate.sql.ast.SessionStatement;
 import io.cellgate.sql.ast.SessionStatement.Scope;
 import io.cellgate.sql.ast.SessionStatement.Setting;
+import io.cellgate.sql.ast.SessionStatement.SystemVariableSetting;
 import io.cellgate.sql.ast.TableName;
 import java.util.ArrayList;
 import java.util.List;
@@ -124,7 +125,7 @@ final class SessionParser {
     Scope scope =
         tokens.accept("GLOBAL")
             ? Scope.GLOBAL
-            : tokens.acceptAny("SESSION", "LOCAL") ? Scope.SESSION : Scope.NEXT_TRANSACTION;
+            : tokens.acceptAny("SESSION", "LOCAL") ? Scope.SESSION : Scope.DEFAULT;
     tokens.expect("TRANSACTION");
     String isolationLevel = null;
     Boolean readOnly = null;
@@ -140,7 +141,18 @@ final class SessionParser {
         readOnly = parseAccessMode(readOnly);
       }
     } while (tokens.accept(","));
-    return new SessionStatement.SetTransaction(scope, isolationLevel, readOnly);
+    List<Setting> settings = new ArrayList<>();
+    if (isolationLevel != null) {
+      settings.add(
+          new SystemVariableSetting(
+              "transaction_isolation", scope, Literal.ofString(isolationLevel)));
+    }
+    if (readOnly != null) {
+      settings.add(
+          new SystemVariableSetting(
+              "transaction_read_only", scope, Literal.ofLong(readOnly ? 1 : 0)));
+    }
+    return new SessionStatement.SetVariables(List.copyOf(settings));
   }
 
   private Setting parseSetting() {
@@ -157,13 +169,14 @@ final class SessionParser {
       tokens.expectAny("=", ":=");
       return new SessionStatement.UserVariableSetting(name, expressions.parseExpression());
     }
+    boolean hasScope = !tokens.isAt("@@") || tokens.getKeyword(2).equals(".");
     Expression.SystemVariable variable =
         tokens.isAt("@@")
             ? expressions.getOperandParser().parseSystemVariable()
             : parseScopedVariable();
     tokens.expectAny("=", ":=");
-    return new SessionStatement.SystemVariableSetting(
-        variable.name(), variable.global(), parseSettingValue());
+    Scope scope = variable.global() ? Scope.GLOBAL : hasScope ? Scope.SESSION : Scope.DEFAULT;
+    return new SystemVariableSetting(variable.name(), scope, parseSettingValue());
   }
 
   private Expression.SystemVariable parseScopedVariable() {
