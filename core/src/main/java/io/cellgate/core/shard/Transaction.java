@@ -36,6 +36,13 @@ public interface Transaction extends ShardSession {
     callback.onSuccess(false);
   }
 
+  /**
+   * Stops the running batch, if any, where it waits, and keeps the transaction. The batch then
+   * fails with {@link io.cellgate.core.error.ClusterError#INTERRUPTED} within a round trip, unless
+   * it had finished. It does not stop a commit.
+   */
+  default void cancelStatement() {}
+
   /** Returns false once the transaction has committed, was closed or was rolled back. */
   boolean isActive();
 }

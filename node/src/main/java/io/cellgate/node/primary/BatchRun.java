@@ -66,6 +66,12 @@ final class BatchRun {
     call.reply(reply);
   }
 
+  /** Fails this batch, which is waiting, and keeps the transaction. */
+  void cancel() {
+    finish(
+        createReply(new Reply.Failed(ClusterError.INTERRUPTED, "Query execution was interrupted")));
+  }
+
   private void stopBatch() {
     stopWaiting();
     transaction.running = null;

@@ -64,6 +64,12 @@ public final class PrimaryTerm {
               new Reply.Failed(ClusterError.INTERRUPTED, "Query execution was interrupted"));
         }
       }
+      case Request.CancelBatch cancel -> {
+        OpenTransaction transaction = findTransaction(call, cancel.owner());
+        if (transaction != null && transaction.running != null) {
+          transaction.running.cancel();
+        }
+      }
       case Request.DeadlockProbe probe -> {
         OpenTransaction holder = findTransaction(call, probe.holder());
         if (holder != null && holder.running != null) {

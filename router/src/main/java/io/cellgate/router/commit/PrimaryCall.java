@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One Execute request. Until the transaction has state on the shard, it follows the primary through
- * a failover. Its reply is {@link Reply.Executed}, a committed {@link Outcome} or {@link
- * Reply.Failed}.
+ * a failover. Its reply is {@link Reply.Executed}, a committed {@link Outcome}, {@link
+ * Reply.Failed}, or {@link Reply.Unavailable} if it was interrupted before a primary ran it.
  */
 final class PrimaryCall {
   /** How long a statement waits for an election. */
@@ -65,8 +65,8 @@ final class PrimaryCall {
   }
 
   void send() {
-    if (!transaction.isActive()) {
-      callback.accept(new Reply.Failed(ClusterClient.createInterruptedError()));
+    if (transaction.isInterrupted()) {
+      callback.accept(new Reply.Unavailable(false));
       return;
     }
     NodeLink link =

@@ -172,6 +172,19 @@ public final class PrimaryTransaction implements Transaction {
     abortTransaction(ClusterClient.createInterruptedError());
   }
 
+  @Override
+  public void cancelStatement() {
+    if (running != null) {
+      running.isCancelled = true;
+      participants.values().forEach(participant -> participant.send(new Request.CancelBatch(id)));
+    }
+  }
+
+  /** Returns whether the running batch must send no further request. */
+  boolean isInterrupted() {
+    return !active || (running != null && running.isCancelled);
+  }
+
   /** Passes {@code probe} on to where this transaction may be waiting, or ends a deadlock. */
   public void onProbe(Request.DeadlockProbe probe) {
     if (running == null) {
@@ -226,6 +239,7 @@ public final class PrimaryTransaction implements Transaction {
     final int number = nextBatch++;
     final long startNanoTime = client.getLoop().nanoTime();
     int advanceCount;
+    boolean isCancelled;
 
     Batch(List<ShardRequest> requests, boolean commits, Callback<List<Page>> callback) {
       this.requests = requests;
@@ -241,6 +255,8 @@ public final class PrimaryTransaction implements Transaction {
       long clockPosition = client.getMonitor().getClock().getPosition();
       if (!active) {
         fail(getAbortCause());
+      } else if (isCancelled) {
+        fail(ClusterClient.createInterruptedError());
       } else if (snapshot > 0 || clockPosition >= minPosition) {
         snapshot = snapshot > 0 ? snapshot : clockPosition;
         send();
@@ -305,6 +321,9 @@ public final class PrimaryTransaction implements Transaction {
         snapshot = outcome.position();
         client.getMetrics().getCommits(false).increment();
         return new Reply.Rows(new Page(outcome.output(), null));
+      }
+      if (reply instanceof Reply.Unavailable) {
+        return new Reply.Failed(active ? ClusterClient.createInterruptedError() : getAbortCause());
       }
       DatabaseException error = ((Reply.Failed) reply).error();
       abortTransaction(error);

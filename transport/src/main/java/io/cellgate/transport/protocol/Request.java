@@ -52,6 +52,7 @@ public sealed interface Request extends Message {
               reader.readLong(),
               reader.readList(ByteReader::readVarInt),
               reader.readList(ShardRequest::readFrom));
+      case CancelBatch.TAG -> new CancelBatch(TransactionId.readFrom(reader));
       case Rollback.TAG -> new Rollback(TransactionId.readFrom(reader));
       case Resolve.TAG -> new Resolve(TransactionId.readFrom(reader), reader.readLong());
       case GetTransactionStatus.TAG ->
@@ -411,6 +412,16 @@ public sealed interface Request extends Message {
           .writeLong(snapshot)
           .writeList(participants, (shard, output) -> output.writeVarInt(shard));
       writer.writeList(works, ShardRequest::writeTo);
+    }
+  }
+
+  /** Fails the waiting batch of a transaction, if any, and keeps the transaction. Not answered. */
+  record CancelBatch(TransactionId owner) implements ForPrimary {
+    static final int TAG = 12;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      owner.writeTo(writer.writeByte(TAG));
     }
   }
 
