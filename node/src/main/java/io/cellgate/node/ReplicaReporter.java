@@ -6,6 +6,7 @@ import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.node.service.NodeContext;
 import io.cellgate.node.state.ShardState;
+import io.cellgate.replication.RecoveryEpoch;
 import io.cellgate.transport.Connection;
 import io.cellgate.transport.protocol.ReplicaReport;
 import java.util.ArrayList;
@@ -90,11 +91,13 @@ final class ReplicaReporter {
             context.log().getTerm(),
             context.log().getPrimaryIndex(),
             state.getClosedPosition(),
-            state.getResolvedPosition());
+            state.getResolvedPosition(),
+            RecoveryEpoch.fromTerm(state.getApplied().term()));
     boolean onlyProgress =
         !toAllTrackers
             && report.readable() == lastReport.readable()
             && report.term() == lastReport.term()
+            && report.recoveryEpoch() == lastReport.recoveryEpoch()
             && report.primaryIndex() == lastReport.primaryIndex();
     lastReport = report;
     // Every router hears both trackers, so they take turns at relaying progress.

@@ -3,6 +3,7 @@ package io.cellgate.replication.consensus;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cellgate.replication.EntryId;
+import io.cellgate.replication.RecoveryEpoch;
 import io.cellgate.replication.ReplicatedLog;
 import io.cellgate.replication.consensus.RaftMessage.VoteKind;
 import io.cellgate.replication.consensus.RaftMessage.VoteRequest;
@@ -11,6 +12,7 @@ import io.cellgate.replication.log.EntryLog;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -25,9 +27,6 @@ final class Election {
   private static final long JITTER_NANOS = MILLISECONDS.toNanos(40);
   private static final long DEFERRAL_NANOS = MILLISECONDS.toNanos(300);
 
-  /** After accepted loss, terms skip past any that the lost disks may have used. */
-  private static final long LOSS_TERM_GAP = 1 << 20;
-
   private static final Comparator<EntryId> LOG_ORDER =
       Comparator.comparingLong(EntryId::term).thenComparingLong(EntryId::index);
 
@@ -40,6 +39,8 @@ final class Election {
   /** What each replica last said in a vote response, for {@link #describeReplicas}. */
   private final Map<Integer, RecoveryState> reportedRecoveryStates = new HashMap<>();
 
+  private final Map<Integer, Long> reportedIncarnations = new HashMap<>();
+
   private long promisedLeaseExpiry = Long.MIN_VALUE;
   private long deadline;
   private int lastPrimary = -1;
@@ -50,7 +51,8 @@ final class Election {
   /** Whether this replica has delayed its next campaign for another candidate. It does so once. */
   private boolean yielded;
 
-  private record Campaign(VoteRequest request, Quorum grants) {}
+  /** {@code incarnations} names, by replica, the processes that ran before the campaign began. */
+  private record Campaign(VoteRequest request, Quorum grants, Map<Integer, Long> incarnations) {}
 
   private record Grant(int candidate, VoteResponse response) {}
 
@@ -122,7 +124,12 @@ final class Election {
   }
 
   private VoteResponse createResponse(VoteRequest request, boolean granted) {
-    return new VoteResponse(log.getTerm(), request, granted, replica.getRecoveryState());
+    return new VoteResponse(
+        log.getTerm(), request, granted, getRecoveryState(request.kind()), replica.incarnation);
+  }
+
+  private RecoveryState getRecoveryState(VoteKind kind) {
+    return kind == VoteKind.PRE_VOTE ? replica.getPreVoteState() : replica.getRecoveryState();
   }
 
   void onPreVoteRequest(int candidate, VoteRequest request, long now) {
@@ -157,8 +164,16 @@ final class Election {
 
   void onVoteResponse(int voter, VoteResponse response) {
     reportedRecoveryStates.put(voter, response.recoveryState());
-    Campaign campaign = response.request().kind() == VoteKind.PRE_VOTE ? preVote : vote;
-    if (response.granted() && campaign != null && campaign.request().equals(response.request())) {
+    reportedIncarnations.put(voter, response.incarnation());
+    boolean isPreVote = response.request().kind() == VoteKind.PRE_VOTE;
+    Campaign campaign = isPreVote ? preVote : vote;
+    if (!response.granted() || campaign == null || !campaign.request().equals(response.request())) {
+      return;
+    }
+    // Otherwise successive restores of old disks could add up to the votes of all replicas.
+    boolean ranBeforeCampaign =
+        Objects.equals(campaign.incarnations().get(voter), response.incarnation());
+    if (isPreVote || ranBeforeCampaign || response.recoveryState().countsTowardMajority()) {
       campaign.grants().set(voter, response.recoveryState(), 0);
     }
   }
@@ -184,11 +199,12 @@ final class Election {
       }
     }
     if (preVote != null && hasWonPreVote(preVote.grants())) {
-      long gap =
+      long term =
           preVote.grants().includes(RecoveryState.LOSS_ACCEPTED)
-              ? replica.host.getRandom().nextLong(LOSS_TERM_GAP, 2 * LOSS_TERM_GAP)
-              : 1;
-      startVote(log.getTerm() + gap, VoteKind.VOTE, now);
+              ? RecoveryEpoch.chooseNextTerm(
+                  log.getTerm(), replica.clock.getClusterAgeNanos(), replica.host.getRandom())
+              : log.getTerm() + 1;
+      startVote(term, VoteKind.VOTE, now);
     }
     return null;
   }
@@ -225,12 +241,12 @@ final class Election {
     Quorum grants = new Quorum(replica.getReplicaCount());
     for (int voter = 0; voter < replica.getReplicaCount(); voter++) {
       if (voter == replica.index) {
-        grants.set(voter, replica.getRecoveryState(), 0);
+        grants.set(voter, getRecoveryState(kind), 0);
       } else {
         replica.host.send(voter, request);
       }
     }
-    return new Campaign(request, grants);
+    return new Campaign(request, grants, Map.copyOf(reportedIncarnations));
   }
 
   /** Describes the quorum rule, and each replica as this one last saw it. */
@@ -240,7 +256,7 @@ final class Election {
     String rule =
         "a quorum is %d verified replicas, or all %d with at most %d empty disks; "
             .formatted(majority, replicaCount, replicaCount - majority);
-    reportedRecoveryStates.put(replica.index, replica.getRecoveryState());
+    reportedRecoveryStates.put(replica.index, replica.getPreVoteState());
     StringJoiner description = new StringJoiner(", ", rule, "");
     for (int index = 0; index < replicaCount; index++) {
       RecoveryState recoveryState = reportedRecoveryStates.get(index);

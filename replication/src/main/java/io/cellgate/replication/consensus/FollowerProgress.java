@@ -82,6 +82,11 @@ final class FollowerProgress {
     latestProof = new Proof(received.stamp(), log.getLast().index() + 1);
   }
 
+  boolean isNewIncarnation(Acknowledgement received) {
+    return acknowledgement == null
+        || acknowledgement.stamp().incarnation() != received.stamp().incarnation();
+  }
+
   private void promoteProof() {
     if (latestProof != null && latestProof.index() <= log.getLast().index()) {
       unsentProof = latestProof;

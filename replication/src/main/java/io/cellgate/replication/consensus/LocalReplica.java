@@ -6,6 +6,7 @@ import io.cellgate.core.position.PositionClock;
 import io.cellgate.replication.ClosedPosition;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.LogEntry;
+import io.cellgate.replication.RecoveryEpoch;
 import io.cellgate.replication.ReplicatedLog;
 import io.cellgate.replication.log.EntryLog;
 import java.util.ArrayDeque;
@@ -36,6 +37,10 @@ public final class LocalReplica {
   private long verifyingIndex = Long.MAX_VALUE;
 
   private RecoveryState recoveryState;
+
+  /** The recovery epoch in which an operator accepted data loss, or -1. */
+  private long lossEpoch = -1;
+
   private EntryId committed = EntryId.NONE;
   private ClosedPosition closed = ClosedPosition.NONE;
   private long announcedIndex;
@@ -66,8 +71,17 @@ public final class LocalReplica {
     return replicaIds.size();
   }
 
+  /**
+   * Returns how this replica counts in the current term. Accepted loss counts only in a later
+   * recovery epoch, so that no entry is discarded without a change of the epoch.
+   */
   RecoveryState getRecoveryState() {
-    return recoveryState;
+    return RecoveryEpoch.fromTerm(log.getTerm()) > lossEpoch ? getPreVoteState() : recoveryState;
+  }
+
+  /** Returns how this replica counts in a pre-vote, whose winner can start a recovery epoch. */
+  RecoveryState getPreVoteState() {
+    return lossEpoch >= 0 ? RecoveryState.LOSS_ACCEPTED : recoveryState;
   }
 
   public boolean isVerified() {
@@ -76,12 +90,13 @@ public final class LocalReplica {
 
   public void markVerified() {
     recoveryState = RecoveryState.VERIFIED;
+    lossEpoch = -1;
     log.markInitialized();
   }
 
   public void acceptDataLoss() {
     if (!isVerified()) {
-      recoveryState = RecoveryState.LOSS_ACCEPTED;
+      lossEpoch = RecoveryEpoch.fromTerm(log.getTerm());
     }
   }
 

@@ -53,6 +53,10 @@ final class Primary {
   private long commitStallTime;
   private long requestedPosition;
   private boolean entryRequested;
+
+  /** Whether an unverified follower has appeared since the last entry, and so counts for none. */
+  private boolean restartAwaitsEntry;
+
   private ClosedPosition closed = ClosedPosition.NONE;
 
   /** When the last entry or closed position was made. */
@@ -90,6 +94,7 @@ final class Primary {
     lastAppendTime = now;
     lastProgressTime = now;
     entryRequested = false;
+    restartAwaitsEntry = false;
     if (now >= nextProofTime) {
       replica.addProof(now, entry.index());
       nextProofTime = now + PROOF_INTERVAL_NANOS;
@@ -113,7 +118,13 @@ final class Primary {
   }
 
   void onAcknowledgement(int sender, Acknowledgement acknowledgement, long now) {
-    getFollower(sender).onAcknowledgement(acknowledgement, now);
+    FollowerProgress follower = getFollower(sender);
+    if (follower.isNewIncarnation(acknowledgement)) {
+      matchIndexes.recordRestart(sender, log.getLast().index() + 1);
+      leaseTimes.recordRestart(sender, now);
+      restartAwaitsEntry |= !acknowledgement.recoveryState().countsTowardMajority();
+    }
+    follower.onAcknowledgement(acknowledgement, now);
     matchIndexes.set(sender, acknowledgement.recoveryState(), acknowledgement.matchIndex());
     leaseTimes.set(sender, acknowledgement.recoveryState(), acknowledgement.leaseTime());
   }
@@ -169,6 +180,9 @@ final class Primary {
   }
 
   private long getEmptyEntryTime() {
+    if (restartAwaitsEntry) {
+      return lastAppendTime + REQUESTED_PROGRESS_INTERVAL_NANOS;
+    }
     EntryId last = log.getLast();
     long uncommittedCount = last.index() - Math.max(firstIndex, replica.getCommitted().index());
     if (uncommittedCount >= MAX_UNCOMMITTED_ENTRIES_WHILE_IDLE) {

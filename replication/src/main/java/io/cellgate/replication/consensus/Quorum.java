@@ -12,11 +12,14 @@ final class Quorum {
 
   private final long[] values;
   private final RecoveryState[] recoveryStates;
+  private final long[] firstValuesAfterRestart;
 
   Quorum(int replicaCount) {
     values = new long[replicaCount];
     recoveryStates = new RecoveryState[replicaCount];
+    firstValuesAfterRestart = new long[replicaCount];
     Arrays.fill(values, NONE);
+    Arrays.fill(firstValuesAfterRestart, NONE);
     Arrays.fill(recoveryStates, RecoveryState.EMPTY);
   }
 
@@ -27,6 +30,14 @@ final class Quorum {
   void set(int replica, RecoveryState recoveryState, long value) {
     recoveryStates[replica] = recoveryState;
     values[replica] = value;
+  }
+
+  /**
+   * While it is unverified, {@code replica} counts only for {@code firstValue} and above. Otherwise
+   * successive restores of old disks could add up to all replicas, for a deposed primary too.
+   */
+  void recordRestart(int replica, long firstValue) {
+    firstValuesAfterRestart[replica] = firstValue;
   }
 
   boolean hasValue(int replica) {
@@ -67,11 +78,11 @@ final class Quorum {
     for (int replica = 0; replica < values.length; replica++) {
       if (values[replica] >= value) {
         RecoveryState recoveryState = recoveryStates[replica];
-        reachedCount++;
-        verifiedCount +=
-            recoveryState == RecoveryState.VERIFIED || recoveryState == RecoveryState.LOSS_ACCEPTED
+        reachedCount +=
+            recoveryState.countsTowardMajority() || value >= firstValuesAfterRestart[replica]
                 ? 1
                 : 0;
+        verifiedCount += recoveryState.countsTowardMajority() ? 1 : 0;
         nonEmptyCount += recoveryState == RecoveryState.EMPTY ? 0 : 1;
       }
     }

@@ -179,13 +179,18 @@ public sealed interface RaftMessage extends Message {
     }
   }
 
-  /** Answers {@code request}. {@code term} is the voter's. */
-  record VoteResponse(long term, VoteRequest request, boolean granted, RecoveryState recoveryState)
+  /** Answers {@code request}. {@code term} and {@code incarnation} are the voter's. */
+  record VoteResponse(
+      long term,
+      VoteRequest request,
+      boolean granted,
+      RecoveryState recoveryState,
+      long incarnation)
       implements RaftMessage {
     @Override
     public void writeTo(ByteWriter writer) {
       request.writeTo(writeHeader(writer, Type.VOTE_RESPONSE, term));
-      writer.writeBoolean(granted).writeEnum(recoveryState);
+      writer.writeBoolean(granted).writeEnum(recoveryState).writeLong(incarnation);
     }
 
     static VoteResponse readFrom(long term, ByteReader reader) {
@@ -193,7 +198,8 @@ public sealed interface RaftMessage extends Message {
           term,
           (VoteRequest) RaftMessage.readFrom(reader),
           reader.readBoolean(),
-          reader.readEnum(RecoveryState.values()));
+          reader.readEnum(RecoveryState.values()),
+          reader.readLong());
     }
   }
 

@@ -15,4 +15,8 @@ enum RecoveryState {
   RecoveryState(String description) {
     this.description = description;
   }
+
+  boolean countsTowardMajority() {
+    return this == VERIFIED || this == LOSS_ACCEPTED;
+  }
 }

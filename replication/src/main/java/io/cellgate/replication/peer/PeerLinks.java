@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class PeerLinks {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerLinks.class);
-  private static final int PROTOCOL_VERSION = 1;
+  private static final int PROTOCOL_VERSION = 2;
   private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(25);
   private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(400);
 

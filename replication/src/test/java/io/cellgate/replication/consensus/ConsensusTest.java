@@ -51,7 +51,7 @@ final class ConsensusTest {
     VoteRequest request = node.takeSent(VoteRequest.class).getLast();
     long voterTerm = node.log.getTerm();
     for (int voter = 1; voter <= 2; voter++) {
-      node.receive(voter, new VoteResponse(voterTerm, request, true, RecoveryState.VERIFIED));
+      node.receive(voter, new VoteResponse(voterTerm, request, true, RecoveryState.VERIFIED, 0));
     }
   }
 

@@ -53,7 +53,8 @@ class ShardHealthTest {
   private static ShardRoute recordReport(ShardHealth health, long nowMillis, long... closedMillis) {
     for (int index = 0; index < closedMillis.length; index++) {
       long position = toNanos(closedMillis[index]);
-      health.record(index, new ReplicaReport(true, 1, 0, position, position), toNanos(nowMillis));
+      health.record(
+          index, new ReplicaReport(true, 1, 0, position, position, 0), toNanos(nowMillis));
     }
     return health.computeRoute(toNanos(nowMillis));
   }

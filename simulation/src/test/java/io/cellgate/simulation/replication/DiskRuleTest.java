@@ -3,6 +3,7 @@ package io.cellgate.simulation.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.replication.EntryId;
+import io.cellgate.replication.RecoveryEpoch;
 import io.cellgate.simulation.replication.SimulatedReplica.Backup;
 import org.junit.jupiter.api.Test;
 
@@ -108,6 +109,33 @@ final class DiskRuleTest {
     shard.replicas.forEach(replica -> replica.log.acceptDataLoss());
     shard.waitUntilHealthy();
     assertThat(shard.getPrimaryIndex()).isGreaterThanOrEqualTo(3);
+  }
+
+  @Test
+  void eachForcedRecoveryRaisesTheRecoveryEpochEvenFromEmptyDisks() {
+    long previousEpoch = getRecoveryEpoch();
+    for (int recovery = 0; recovery < 3; recovery++) {
+      shard.replicas.forEach(SimulatedReplica::powerOff);
+      shard.replicas.forEach(SimulatedReplica::start);
+      shard.waitUntilHealthy();
+      assertThat(getRecoveryEpoch()).as("after a power loss").isEqualTo(previousEpoch);
+
+      long routerPosition = shard.getReplica(0).clock.getPosition();
+      shard.replicas.forEach(SimulatedReplica::wipe);
+      shard.invariants.expireCommits();
+      for (SimulatedReplica replica : shard.replicas) {
+        replica.start();
+        replica.clock.observe(routerPosition);
+        replica.log.acceptDataLoss();
+      }
+      shard.waitUntilHealthy();
+      assertThat(getRecoveryEpoch()).isGreaterThan(previousEpoch);
+      previousEpoch = getRecoveryEpoch();
+    }
+  }
+
+  private long getRecoveryEpoch() {
+    return RecoveryEpoch.fromTerm(shard.getReplica(0).log.getCommitted().term());
   }
 
   @Test

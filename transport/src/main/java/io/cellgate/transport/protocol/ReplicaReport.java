@@ -10,15 +10,22 @@ import io.cellgate.core.codec.ByteWriter;
  * @param primaryIndex the primary of {@code term} as an index into the shard's replicas, or -1
  * @param closedPosition every entry at or below it is applied
  * @param resolvedPosition at most {@code closedPosition}, and below every in-doubt PREPARE
+ * @param recoveryEpoch that of the last applied entry; it rises at each forced recovery of the
+ *     shard, after which anything that was read from the shard before may have been discarded
  */
 public record ReplicaReport(
-    boolean readable, long term, int primaryIndex, long closedPosition, long resolvedPosition) {
+    boolean readable,
+    long term,
+    int primaryIndex,
+    long closedPosition,
+    long resolvedPosition,
+    long recoveryEpoch) {
   /** Stands for a replica whose connection closed. */
-  public static final ReplicaReport DOWN = new ReplicaReport(false, -1, -1, 0, 0);
+  public static final ReplicaReport DOWN = new ReplicaReport(false, -1, -1, 0, 0, 0);
 
   public void writeTo(ByteWriter writer) {
     writer.writeBoolean(readable).writeVarLong(term + 1).writeVarInt(primaryIndex + 1);
-    writer.writeLong(closedPosition).writeLong(resolvedPosition);
+    writer.writeLong(closedPosition).writeLong(resolvedPosition).writeVarLong(recoveryEpoch);
   }
 
   public static ReplicaReport readFrom(ByteReader reader) {
@@ -27,6 +34,7 @@ public record ReplicaReport(
         reader.readVarLong() - 1,
         reader.readVarInt() - 1,
         reader.readLong(),
-        reader.readLong());
+        reader.readLong(),
+        reader.readVarLong());
   }
 }
