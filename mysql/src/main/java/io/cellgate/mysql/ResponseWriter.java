@@ -35,11 +35,12 @@ public final class ResponseWriter {
   }
 
   public void writeOk() {
-    writeOk(0, 0);
+    writeOk(0, 0, 0, "");
   }
 
-  public void writeOk(long affectedRows, long lastInsertId) {
-    endResult(writeOkPacket(OK_HEADER, affectedRows, lastInsertId));
+  /** {@code info} is text such as "Rows matched: 1 Changed: 1 Warnings: 0", or empty. */
+  public void writeOk(long affectedRows, long lastInsertId, long warningCount, String info) {
+    endResult(writeOkPacket(OK_HEADER, affectedRows, lastInsertId, warningCount, info));
   }
 
   /** Ends the command with {@code error}, also in the middle of a result set. */
@@ -66,10 +67,14 @@ public final class ResponseWriter {
   }
 
   public void endResultSet() {
+    endResultSet(0);
+  }
+
+  public void endResultSet(long warningCount) {
     endResult(
         connection.hasCapability(Capabilities.DEPRECATE_EOF)
-            ? writeOkPacket(EOF_HEADER, 0, 0)
-            : writeEofPacket());
+            ? writeOkPacket(EOF_HEADER, 0, 0, warningCount, "")
+            : writeEofPacket(warningCount));
   }
 
   /** Answers COM_FIELD_LIST. */
@@ -129,12 +134,13 @@ public final class ResponseWriter {
   private void writeColumns(ResultColumns columns) {
     packets.writePackets(columns.getPackets());
     if (!connection.hasCapability(Capabilities.DEPRECATE_EOF)) {
-      writeEofPacket();
+      writeEofPacket(0);
     }
   }
 
   /** Returns the status flags that it wrote. */
-  private int writeOkPacket(int header, long affectedRows, long lastInsertId) {
+  private int writeOkPacket(
+      int header, long affectedRows, long lastInsertId, long warningCount, String info) {
     CommandHandler handler = connection.getHandler();
     List<StateChange> changes =
         connection.hasCapability(Capabilities.SESSION_TRACK)
@@ -145,9 +151,12 @@ public final class ResponseWriter {
     ByteBuf output = packets.beginPacket().writeByte(header);
     writeLengthEncoded(output, affectedRows);
     writeLengthEncoded(output, lastInsertId);
-    output.writeShortLE(status).writeShortLE(0);
+    output.writeShortLE(status).writeShortLE(limitWarningCount(warningCount));
+    // MySQL writes a length before the text even for a client without session tracking.
+    if (!info.isEmpty() || !changes.isEmpty()) {
+      writeLengthEncoded(output, info);
+    }
     if (!changes.isEmpty()) {
-      writeLengthEncoded(output, "");
       StateChange.writeAll(output, changes);
     }
     packets.endPacket();
@@ -155,11 +164,19 @@ public final class ResponseWriter {
   }
 
   /** Returns the status flags that it wrote. */
-  private int writeEofPacket() {
+  private int writeEofPacket(long warningCount) {
     int status = connection.getHandler().getStatusFlags();
-    packets.beginPacket().writeByte(EOF_HEADER).writeShortLE(0).writeShortLE(status);
+    packets
+        .beginPacket()
+        .writeByte(EOF_HEADER)
+        .writeShortLE(limitWarningCount(warningCount))
+        .writeShortLE(status);
     packets.endPacket();
     return status;
+  }
+
+  private static int limitWarningCount(long warningCount) {
+    return (int) Math.min(warningCount, 0xFFFF);
   }
 
   private void endResult(int status) {

@@ -126,9 +126,13 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
     if (usesShards) {
       transaction.finishStatement();
     }
+    Statement statement = requireNonNull(template).getStatement();
+    boolean setsFoundRows = !state.diagnostics.isKeepingConditions();
     clearStatement();
     if (columns.getCount() > 0) {
-      state.recordRowCounts(-1, result.matchedRows());
+      if (setsFoundRows) {
+        state.diagnostics.setFoundRows(result.matchedRows());
+      }
       beginResultSet();
       responder.endResultSet();
       return;
@@ -138,8 +142,10 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
     }
     long rowCount =
         state.connection.reportsFoundRows() ? result.matchedRows() : result.affectedRows();
-    state.recordRowCounts(rowCount, result.matchedRows());
-    responder.sendOk(rowCount, result.lastInsertId());
+    if (statement instanceof Statement.Update) {
+      state.diagnostics.setFoundRows(result.matchedRows());
+    }
+    responder.sendOk(rowCount, result.lastInsertId(), "");
   }
 
   @Override
@@ -180,6 +186,11 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
     }
     attemptCount++;
     usesShards = false;
+    state.getWarnings().clear();
+    state.getWarnings().runCollecting(this::startExecution);
+  }
+
+  private void startExecution() {
     try {
       execution = createExecution();
     } catch (DatabaseException e) {

@@ -7,8 +7,8 @@ import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.mysql.ResponseWriter;
 import io.cellgate.sql.ast.DdlStatement;
-import io.cellgate.sql.ast.SessionStatement;
 import io.cellgate.sql.ast.Statement;
+import io.cellgate.sql.type.Values;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,7 +26,6 @@ public final class Responder {
   /** The next statement, while it waits for the client to read the earlier results. */
   private @Nullable Runnable pausedStatement;
 
-  private @Nullable DatabaseException lastError;
   private byte @Nullable [] statementText;
   private int textStart;
   private int textLength;
@@ -44,19 +43,11 @@ public final class Responder {
     return nextStatement != null;
   }
 
-  /** Returns the error of the previous statement, for SHOW WARNINGS. */
-  @Nullable DatabaseException getLastError() {
-    return lastError;
-  }
-
   /**
    * Notes that {@code statement}, which is {@code text} from {@code start} to {@code end}, runs.
    */
   void beginStatement(Statement statement, byte[] text, int start, int end) {
     state.beginStatement();
-    if (!(statement instanceof SessionStatement.ShowWarnings)) {
-      lastError = null;
-    }
     statementText = text;
     textStart = start;
     boolean hasPassword =
@@ -70,27 +61,27 @@ public final class Responder {
   }
 
   public void sendOk() {
-    sendOk(0, 0);
+    sendOk(0, 0, "");
   }
 
-  void sendOk(long affectedRows, long lastInsertId) {
+  void sendOk(long affectedRows, long lastInsertId, String info) {
     Runnable next = nextStatement;
     statementText = null;
-    responses.writeOk(affectedRows, lastInsertId);
+    responses.writeOk(affectedRows, lastInsertId, finishDiagnostics(affectedRows), info);
     scheduleStatement(next);
   }
 
   void endResultSet() {
     Runnable next = nextStatement;
     statementText = null;
-    responses.endResultSet();
+    responses.endResultSet(finishDiagnostics(-1));
     scheduleStatement(next);
   }
 
   void sendError(DatabaseException error) {
     nextStatement = null;
     statementText = null;
-    lastError = error;
+    state.diagnostics.failStatement(error, recordsNotes());
     state.server.counters.countError(error);
     responses.writeError(error);
   }
@@ -130,6 +121,16 @@ public final class Responder {
           }
         },
         this::sendError);
+  }
+
+  private long finishDiagnostics(long affectedRows) {
+    return state.diagnostics.finishStatement(affectedRows, recordsNotes());
+  }
+
+  /** Looks {@code sql_notes} up only if it matters. */
+  private boolean recordsNotes() {
+    return state.getWarnings().getNoteCount() == 0
+        || Values.isTrue(state.getSettings().getValue("sql_notes"));
   }
 
   /** Uses a task, so that a long command neither grows the stack nor monopolizes the loop. */

@@ -9,6 +9,7 @@ import io.cellgate.mysql.StateChange;
 import io.cellgate.router.variables.SessionSettings;
 import io.cellgate.router.variables.SystemVariables;
 import io.cellgate.router.variables.UserVariables;
+import io.cellgate.sql.Warnings;
 import io.cellgate.sql.ast.AccessLevel;
 import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.catalog.Account;
@@ -38,6 +39,7 @@ public final class SessionState implements StatementEnvironment, VariableReader 
   final ServerState server;
   final LoopState loop;
   final MysqlConnection connection;
+  final Diagnostics diagnostics = new Diagnostics();
   public final UserVariables userVariables;
   public final TransactionState transaction;
 
@@ -59,8 +61,6 @@ public final class SessionState implements StatementEnvironment, VariableReader 
   private long replicaStatementCount;
   private long primaryStatementCount;
   private long lastInsertId;
-  private long rowCount = -1;
-  private long foundRows;
   private @Nullable LocalDateTime statementTime;
 
   SessionState(ServerState server, LoopState loop, MysqlConnection connection) {
@@ -82,7 +82,7 @@ public final class SessionState implements StatementEnvironment, VariableReader 
     userVariables.clear();
     unreportedChanges = null;
     lastInsertId = 0;
-    recordRowCounts(-1, 0);
+    diagnostics.reset();
   }
 
   void beginStatement() {
@@ -185,12 +185,6 @@ public final class SessionState implements StatementEnvironment, VariableReader 
     lastInsertId = id;
   }
 
-  /** Sets what ROW_COUNT() and FOUND_ROWS() return. */
-  void recordRowCounts(long affectedRowCount, long foundRowCount) {
-    rowCount = affectedRowCount;
-    foundRows = foundRowCount;
-  }
-
   @Override
   public @Nullable Object readVariable(Expression variable) {
     if (variable instanceof Expression.UserVariable(String name)) {
@@ -199,6 +193,8 @@ public final class SessionState implements StatementEnvironment, VariableReader 
     Expression.SystemVariable system = (Expression.SystemVariable) variable;
     return switch (system.name()) {
       case SystemVariables.POSITION_TOKEN -> encodeToken(position);
+      case "warning_count" -> diagnostics.getWarningCount();
+      case "error_count" -> diagnostics.getErrorCount();
       case "last_insert_id", "identity" -> getSessionValue(SessionValue.LAST_INSERT_ID);
       default -> (system.global() ? server.defaultSettings : settings).getValue(system.name());
     };
@@ -209,8 +205,8 @@ public final class SessionState implements StatementEnvironment, VariableReader 
     return switch (value) {
       case NOW -> getStatementTime();
       case LAST_INSERT_ID -> Numbers.fromUnsignedBits(lastInsertId);
-      case ROW_COUNT -> rowCount;
-      case FOUND_ROWS -> foundRows;
+      case ROW_COUNT -> diagnostics.getRowCount();
+      case FOUND_ROWS -> diagnostics.getFoundRows();
       case DATABASE -> database;
       case USER -> user + "@%";
       case VERSION -> SystemVariables.VERSION;
@@ -232,6 +228,11 @@ public final class SessionState implements StatementEnvironment, VariableReader 
   @Override
   public AutoIncrementAllocator getAllocator() {
     return server.allocator;
+  }
+
+  @Override
+  public Warnings getWarnings() {
+    return diagnostics.current;
   }
 
   @Override

@@ -54,7 +54,8 @@ final class StatementDispatcher {
     }
     ValueBudget.runLimited(() -> {
       switch (statement) {
-        case SessionStatement session -> executeSessionStatement(session, parameters);
+        case SessionStatement session ->
+            state.getWarnings().runCollecting(() -> executeSessionStatement(session, parameters));
         case DdlStatement ddl -> commitAndRun(() -> executeDdl(ddl, template.getDatabase()));
         default -> queries.run(template, parameters);
       }
@@ -138,8 +139,10 @@ final class StatementDispatcher {
           queries.run(StatusQueries.showVariables(show, state), parameters);
       case SessionStatement.ShowStatus show ->
           queries.run(StatusQueries.showStatus(show, state), parameters);
-      case SessionStatement.ShowWarnings _ ->
-          queries.run(StatusQueries.showWarnings(responder.getLastError()), parameters);
+      case SessionStatement.ShowWarnings show -> {
+        state.diagnostics.keepConditions();
+        queries.run(StatusQueries.showWarnings(show, state.diagnostics), parameters);
+      }
       case SessionStatement.ShowProcessList(boolean isFull) -> showProcessList(isFull, parameters);
       case SessionStatement.ShowCut _ -> showCut(parameters);
     }

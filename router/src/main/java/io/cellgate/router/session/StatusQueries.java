@@ -1,8 +1,8 @@
 package io.cellgate.router.session;
 
-import io.cellgate.core.error.DatabaseException;
 import io.cellgate.router.variables.SessionSettings;
 import io.cellgate.router.variables.SystemVariables;
+import io.cellgate.sql.Warning;
 import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.ast.Literal;
 import io.cellgate.sql.ast.Select;
@@ -48,14 +48,20 @@ final class StatusQueries {
     return selectVariables(values, show.where());
   }
 
-  /** What MySQL would warn about is an error here, so this lists at most the last error. */
-  static Select showWarnings(@Nullable DatabaseException error) {
+  static Select showWarnings(SessionStatement.ShowWarnings show, Diagnostics diagnostics) {
+    List<List<Literal>> rows =
+        diagnostics.getConditions().stream()
+            .filter(warning -> !show.errorsOnly() || warning.level() == Warning.Level.ERROR)
+            .map(warning ->
+                createRow(
+                    warning.level().getLabel(),
+                    (long) warning.condition().getCode(),
+                    warning.condition().getMessage()))
+            .toList();
     return selectRows(
         List.of(
             createTextColumn("Level"), createIntegerColumn("Code"), createTextColumn("Message")),
-        error == null
-            ? List.of()
-            : List.of(createRow("Error", (long) error.getCode(), error.getMessage())),
+        rows,
         null);
   }
 

@@ -8,9 +8,9 @@ import io.cellgate.sql.plan.Operation;
 import io.cellgate.sql.program.Aggregation;
 import io.cellgate.sql.program.EncodedRow;
 import io.cellgate.sql.program.PageLimits;
+import io.cellgate.sql.program.ProgramDecoder;
 import io.cellgate.sql.program.Projection;
 import io.cellgate.sql.program.ScanArguments;
-import io.cellgate.sql.type.ValueBudget;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -131,7 +131,7 @@ final class QueryCursor {
     Consumer<List<Page>> handler =
         pages -> {
           for (int index = 0; index < pages.size(); index++) {
-            fetched.get(index).addPage(pages.get(index));
+            fetched.get(index).addPage(pages.get(index), execution.warnings);
           }
         };
     NavigableMap<byte[], byte[]> inlineRows = query.inlineRows();
@@ -141,7 +141,7 @@ final class QueryCursor {
       EventLoop loop = execution.context.environment().getLoop();
       new InlineShard(inlineRows)
           .execute(
-              ValueBudget.limitProgram(query.program()),
+              ProgramDecoder.addScopes(query.program(), false),
               requests.getFirst(),
               loop,
               execution.awaitResult(handler));

@@ -10,7 +10,11 @@ final class RowBuffer implements RowSource {
   private final QueryMemory memory;
 
   RowBuffer(byte[] rows, QueryMemory memory) {
-    this.reader = new ByteReader(rows);
+    this(rows, rows.length, memory);
+  }
+
+  RowBuffer(byte[] rows, int length, QueryMemory memory) {
+    this.reader = new ByteReader(rows, 0, length);
     this.memory = memory;
     memory.addBytes(rows.length);
   }

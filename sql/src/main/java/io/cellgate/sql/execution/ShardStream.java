@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
+import io.cellgate.sql.Warnings;
 import io.cellgate.sql.program.EncodedRow;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -30,12 +31,13 @@ final class ShardStream implements RowSource {
     return nextRequest == null;
   }
 
-  void addPage(Page page) {
+  void addPage(Page page, Warnings warnings) {
     byte[] continuation = page.continuation();
     nextRequest =
         continuation == null ? null : requireNonNull(nextRequest).withContinuation(continuation);
-    if (page.output().length > 0) {
-      pages.add(new RowBuffer(page.output(), memory));
+    int length = warnings.addFromPage(page.output());
+    if (length > 0) {
+      pages.add(new RowBuffer(page.output(), length, memory));
     }
   }
 

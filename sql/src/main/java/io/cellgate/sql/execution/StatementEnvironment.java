@@ -2,6 +2,7 @@ package io.cellgate.sql.execution;
 
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.shard.Cluster;
+import io.cellgate.sql.Warnings;
 import io.cellgate.sql.catalog.AutoIncrementAllocator;
 import io.cellgate.sql.expression.SessionValue;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,9 @@ public interface StatementEnvironment {
   AutoIncrementAllocator getAllocator();
 
   QueryResources getResources();
+
+  /** Returns the warnings of the running statement. */
+  Warnings getWarnings();
 
   @Nullable Object getSessionValue(SessionValue value);
 

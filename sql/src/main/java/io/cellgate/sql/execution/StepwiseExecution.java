@@ -7,6 +7,7 @@ import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
+import io.cellgate.sql.Warnings;
 import io.cellgate.sql.type.ValueBudget;
 import java.util.List;
 import java.util.function.Consumer;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 abstract class StepwiseExecution implements Execution {
   final ExecutionContext context;
   final QueryMemory memory;
+  final Warnings warnings;
   private final Callback<StatementResult> callback;
 
   /** Handles the result of the last operation, as the next step. */
@@ -36,6 +38,7 @@ abstract class StepwiseExecution implements Execution {
     this.context = context;
     this.callback = callback;
     memory = new QueryMemory(context.environment().getResources());
+    warnings = context.environment().getWarnings();
   }
 
   /** Starts an operation with {@link #awaitResult}, completes, or returns false to pause. */
@@ -106,7 +109,7 @@ abstract class StepwiseExecution implements Execution {
     }
     running = true;
     try {
-      runSteps();
+      warnings.runCollecting(this::runSteps);
     } catch (RuntimeException e) {
       failure = ExecutionErrors.translateException(e);
     } finally {

@@ -29,6 +29,7 @@ abstract class WriteExecution extends StepwiseExecution {
 
   WriteExecution(ExecutionContext context, Callback<StatementResult> callback) {
     super(context, callback);
+    warnings.setStrict(true);
   }
 
   /** Returns true once it has added all requests. Any call may start an operation. */
@@ -87,6 +88,7 @@ abstract class WriteExecution extends StepwiseExecution {
   private void addPages(List<ShardRequest> batch, List<Page> pages) {
     for (int index = 0; index < pages.size(); index++) {
       Page page = pages.get(index);
+      warnings.addFromPage(page.output());
       total = total.add(WriteResult.readFrom(new ByteReader(page.output())));
       if (page.continuation() != null) {
         ShardRequest next = batch.get(index).withContinuation(page.continuation());

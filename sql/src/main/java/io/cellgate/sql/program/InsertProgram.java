@@ -25,6 +25,11 @@ public record InsertProgram(GuardedTable table, Mode mode, @Nullable RowUpdate u
   /** A {@link RowFormat} row, and the value that the router generated for it or 0. */
   public record NewRow(byte[] rowBytes, long generatedId) {}
 
+  /** Returns whether an invalid value is an error, and not adjusted with a warning. */
+  public boolean isStrict() {
+    return mode != Mode.IGNORE;
+  }
+
   public static byte[] encodeArguments(List<NewRow> rows, @Nullable Object[] parameters) {
     ByteWriter writer = new ByteWriter();
     Values.writeAll(writer, parameters);

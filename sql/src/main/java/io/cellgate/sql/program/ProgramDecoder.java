@@ -3,6 +3,7 @@ package io.cellgate.sql.program;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.ShardProgram;
+import io.cellgate.sql.Warnings;
 import io.cellgate.sql.catalog.CatalogPrograms;
 import io.cellgate.sql.type.ValueBudget;
 
@@ -28,11 +29,19 @@ public final class ProgramDecoder implements ShardProgram.Decoder {
     return switch (reader.readEnum(Kind.values())) {
       case CATALOG -> CatalogPrograms.decode(program);
       case POINT_READ -> ValueBudget.limitProgram(PointReadProgram.readFrom(reader));
-      case SELECT -> ValueBudget.limitProgram(SelectProgram.readFrom(reader));
-      case INSERT -> ValueBudget.limitProgram(InsertProgram.readFrom(reader));
+      case SELECT -> addScopes(SelectProgram.readFrom(reader), false);
+      case INSERT -> {
+        InsertProgram insert = InsertProgram.readFrom(reader);
+        yield addScopes(insert, insert.isStrict());
+      }
       case EXPORT ->
           ValueBudget.limitProgram(ValueBudget.limitProgram(ExportProgram.readFrom(reader)));
-      case MODIFY -> ValueBudget.limitProgram(ModifyProgram.readFrom(reader));
+      case MODIFY -> addScopes(ModifyProgram.readFrom(reader), true);
     };
+  }
+
+  /** Gives each page of {@code program} a value budget, and appends its warnings to its output. */
+  public static ShardProgram addScopes(ShardProgram program, boolean isStrict) {
+    return Warnings.collectInProgram(ValueBudget.limitProgram(program), isStrict);
   }
 }

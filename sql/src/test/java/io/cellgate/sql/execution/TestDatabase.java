@@ -12,6 +12,7 @@ import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.shard.ShardSession;
 import io.cellgate.core.shard.Transaction;
 import io.cellgate.core.shard.TransactionOptions;
+import io.cellgate.sql.Warnings;
 import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.catalog.AutoIncrementAllocator;
@@ -54,6 +55,7 @@ final class TestDatabase implements StatementEnvironment {
 
   final TestLoop loop = new TestLoop();
   final MemoryCluster cluster;
+  final Warnings warnings = new Warnings();
   final CatalogCache catalogCache = new CatalogCache();
   QueryResources resources;
   long selectLimit = Long.MAX_VALUE;
@@ -92,6 +94,7 @@ final class TestDatabase implements StatementEnvironment {
 
   /** Returns a statement that has not started. It is autocommit if {@code session} is null. */
   TestStatement create(String sql, ShardSession session) {
+    warnings.clear();
     byte[] text = sql.getBytes(UTF_8);
     NormalizedStatement normalized = new Normalizer().normalize(text, 0, text.length);
     Object[] parameters = normalized.getParameters().stream().map(Literals::toValue).toArray();
@@ -193,6 +196,11 @@ final class TestDatabase implements StatementEnvironment {
   @Override
   public AutoIncrementAllocator getAllocator() {
     return allocator;
+  }
+
+  @Override
+  public Warnings getWarnings() {
+    return warnings;
   }
 
   @Override

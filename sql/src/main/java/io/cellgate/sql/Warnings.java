@@ -1,0 +1,190 @@
+package io.cellgate.sql;
+
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.error.ErrorCode;
+import io.cellgate.core.shard.ShardProgram;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects the warnings and notes of one statement in the router, or of one page on a node. It is
+ * scoped to the thread instead of being passed through every expression, so code that raises none
+ * pays nothing.
+ */
+public final class Warnings {
+  /** MySQL's default {@code max_error_count}. Later warnings are only counted. */
+  public static final int MAX_RETAINED_COUNT = 1024;
+
+  private static final ScopedValue<Warnings> CURRENT = ScopedValue.newInstance();
+
+  private List<Warning> retained = List.of();
+  private long count;
+  private long noteCount;
+  private boolean isStrict;
+  private long rowNumber = 1;
+
+  /** The first warning that strict mode would have thrown, even if it is not retained. */
+  private @Nullable DatabaseException strictError;
+
+  /** Raises a warning, or throws it if the statement is a write and strict mode covers its code. */
+  public static void raiseWarning(ErrorCode code, String message) {
+    raise(Warning.Level.WARNING, code.toException(message));
+  }
+
+  /** Raises {@code condition} like {@link #raiseWarning(ErrorCode, String)}. */
+  public static void raiseWarning(DatabaseException condition) {
+    raise(Warning.Level.WARNING, condition);
+  }
+
+  /** Raises a note, which is never an error. */
+  public static void raiseNote(ErrorCode code, String message) {
+    raise(Warning.Level.NOTE, code.toException(message));
+  }
+
+  /** Returns whether {@link #raiseWarning} throws the codes of strict mode. */
+  public static boolean isStrictMode() {
+    return !CURRENT.isBound() || CURRENT.get().isStrict;
+  }
+
+  /** Returns the row that a write is computing, for messages that end with "at row 1". */
+  public static long getRowNumber() {
+    return CURRENT.isBound() ? CURRENT.get().rowNumber : 1;
+  }
+
+  public static void setRowNumber(long rowNumber) {
+    if (CURRENT.isBound()) {
+      CURRENT.get().rowNumber = rowNumber;
+    }
+  }
+
+  /** Outside any statement, as in an index backfill, nobody reads warnings, so it is strict. */
+  private static void raise(Warning.Level level, DatabaseException condition) {
+    Warnings warnings = CURRENT.isBound() ? CURRENT.get() : new Warnings().setStrict(true);
+    warnings.add(level, condition);
+  }
+
+  /**
+   * Returns {@code program} with each page's warnings after its output; see {@link #addFromPage}.
+   */
+  public static ShardProgram collectInProgram(ShardProgram program, boolean isStrict) {
+    return (view, arguments, continuation, output) -> {
+      Warnings warnings = new Warnings().setStrict(isStrict);
+      byte[] next =
+          warnings.<byte @Nullable []>callCollecting(
+              () -> program.execute(view, arguments, continuation, output));
+      warnings.writeTrailer(output);
+      return next;
+    };
+  }
+
+  /** Returns the result of {@code work}, and adds what it raises to this object. */
+  public <T extends @Nullable Object> T callCollecting(Supplier<T> work) {
+    return ScopedValue.where(CURRENT, this).call(work::get);
+  }
+
+  public void runCollecting(Runnable work) {
+    ScopedValue.where(CURRENT, this).run(work);
+  }
+
+  public Warnings setStrict(boolean isStrict) {
+    this.isStrict = isStrict;
+    return this;
+  }
+
+  /** Adds {@code condition}, or throws it if strict mode makes it an error. */
+  public void add(Warning.Level level, DatabaseException condition) {
+    Warning warning = new Warning(level, condition, rowNumber);
+    if (warning.isErrorInStrictMode()) {
+      recordStrictError(condition);
+    }
+    count++;
+    noteCount += level == Warning.Level.NOTE ? 1 : 0;
+    retain(warning);
+  }
+
+  /**
+   * Adds the warnings at the end of a page of {@link #collectInProgram}, and returns the length of
+   * the output before them. The scan of a write can run as a query, so strict mode applies here
+   * too.
+   */
+  public int addFromPage(byte[] output) {
+    int end = output.length - 1;
+    if (output[end] == 0) {
+      return end;
+    }
+    end -= Integer.BYTES;
+    int length = new ByteReader(output, end, Integer.BYTES).readInt();
+    ByteReader reader = new ByteReader(output, end - length, length);
+    if (reader.readBoolean()) {
+      recordStrictError(DatabaseException.readFrom(reader));
+    }
+    count += reader.readVarLong();
+    noteCount += reader.readVarLong();
+    reader.readList(Warning::readFrom).forEach(this::retain);
+    return end - length;
+  }
+
+  /** Restores the order of an INSERT's rows, which the router and several shards process. */
+  public void sortByRowNumber() {
+    if (retained.size() > 1) {
+      retained.sort(Comparator.comparingLong(Warning::rowNumber));
+    }
+  }
+
+  public List<Warning> getRetained() {
+    return retained;
+  }
+
+  /** Returns the number of all conditions, retained or not. */
+  public long getCount() {
+    return count;
+  }
+
+  public long getNoteCount() {
+    return noteCount;
+  }
+
+  /** Prepares for another statement or attempt. Lists that were returned stay as they are. */
+  public void clear() {
+    retained = List.of();
+    count = 0;
+    noteCount = 0;
+    isStrict = false;
+    rowNumber = 1;
+    strictError = null;
+  }
+
+  private void recordStrictError(DatabaseException error) {
+    if (isStrict) {
+      throw error;
+    }
+    strictError = strictError == null ? error : strictError;
+  }
+
+  private void retain(Warning warning) {
+    if (retained.isEmpty()) {
+      retained = new ArrayList<>();
+    }
+    if (retained.size() < MAX_RETAINED_COUNT) {
+      retained.add(warning);
+    }
+  }
+
+  private void writeTrailer(ByteWriter output) {
+    if (count > 0) {
+      int start = output.getSize();
+      output.writeBoolean(strictError != null);
+      if (strictError != null) {
+        strictError.writeTo(output);
+      }
+      output.writeVarLong(count).writeVarLong(noteCount).writeList(retained, Warning::writeTo);
+      output.writeInt(output.getSize() - start);
+    }
+    output.writeBoolean(count > 0);
+  }
+}
