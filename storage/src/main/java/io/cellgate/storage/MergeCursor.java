@@ -13,11 +13,18 @@ import org.jspecify.annotations.Nullable;
 
 /** A base cursor with newer writes laid over it. Both inputs have the same key order. */
 public final class MergeCursor implements Cursor {
+  /** The overlay's keys without a row that one {@link #advance} passes, if it is bounded. */
+  static final int MAX_SKIPPED_KEYS = 32;
+
+  /** An overlay write with this value, by identity, changes nothing. The cursor can stop at it. */
+  static final byte[] UNCHANGED = new byte[0];
+
   private final Cursor base;
   private final Supplier<@Nullable Write> overlay;
   private final int direction;
   private boolean baseConsumed = true;
   private boolean baseHasEntry;
+  private boolean stopsAtTombstones;
   private @Nullable Write nextWrite;
   private @Nullable Write currentWrite;
 
@@ -49,7 +56,7 @@ public final class MergeCursor implements Cursor {
 
   @Override
   public boolean advance() {
-    while (true) {
+    for (int skippedCount = 1; ; skippedCount++) {
       if (baseConsumed) {
         baseHasEntry = base.advance();
         baseConsumed = false;
@@ -67,10 +74,34 @@ public final class MergeCursor implements Cursor {
       baseConsumed = order == 0;
       currentWrite = write;
       nextWrite = overlay.get();
-      if (write.value() != null) {
+      boolean isUnchanged = isUnchanged(write);
+      if (isUnchanged && order == 0) {
+        currentWrite = null;
+        return true;
+      }
+      boolean isSkipExhausted =
+          isUnchanged || skippedCount >= MAX_SKIPPED_KEYS || (order == 0 && base.isTombstone());
+      if (!isTombstone() || (stopsAtTombstones && isSkipExhausted)) {
         return true;
       }
     }
+  }
+
+  @Override
+  public void stopAtTombstones() {
+    stopsAtTombstones = true;
+    base.stopAtTombstones();
+  }
+
+  @Override
+  public boolean isTombstone() {
+    Write write = currentWrite;
+    return write == null ? base.isTombstone() : write.value() == null || isUnchanged(write);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // An empty value is a row.
+  private static boolean isUnchanged(Write write) {
+    return write.value() == UNCHANGED;
   }
 
   @Override

@@ -3,14 +3,22 @@ package io.cellgate.storage;
 import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.KeyRange;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
+import org.rocksdb.Status;
 
-/** A RocksDB iterator with native bounds, so that it never skips tombstones outside its range. */
+/**
+ * A RocksDB iterator with native bounds, so that it never skips tombstones outside its range, and
+ * with a limit on those that one native call skips inside it. See journal/tombstones.md.
+ */
 final class RocksCursor implements Cursor {
   private static final int TRANSFER_BYTES = 256;
+
+  /** Well above the steps for one key: RocksDB seeks past a key after 8 of its versions. */
+  private static final int MAX_SKIPPED_ENTRIES = 64;
 
   /** Allocating an array in native code costs about 50 ns more than copying through this one. */
   private final byte[] transferBuffer = new byte[TRANSFER_BYTES];
@@ -23,6 +31,10 @@ final class RocksCursor implements Cursor {
   private final boolean descending;
   private boolean started;
   private boolean finished;
+  private boolean stopsAtTombstones;
+
+  /** The current key if it has no value. The iterator is then already beyond it. */
+  private byte @Nullable [] tombstoneKey;
 
   /** Takes ownership of {@code readOptions} and of one reference to {@code database}. */
   RocksCursor(RocksDatabase database, ReadOptions readOptions, KeyRange range, boolean descending) {
@@ -33,7 +45,10 @@ final class RocksCursor implements Cursor {
     this.upperBound = new Slice(range.end());
     this.iterator =
         database.createIterator(
-            readOptions.setIterateLowerBound(lowerBound).setIterateUpperBound(upperBound));
+            readOptions
+                .setIterateLowerBound(lowerBound)
+                .setIterateUpperBound(upperBound)
+                .setMaxSkippableInternalKeys(MAX_SKIPPED_ENTRIES));
     this.finished = range.isEmpty();
   }
 
@@ -42,7 +57,9 @@ final class RocksCursor implements Cursor {
     if (finished) {
       return false;
     }
-    if (started && descending) {
+    if (tombstoneKey != null) {
+      tombstoneKey = null;
+    } else if (started && descending) {
       iterator.prev();
     } else if (started) {
       iterator.next();
@@ -52,22 +69,73 @@ final class RocksCursor implements Cursor {
       iterator.seekToFirst();
     }
     started = true;
-    if (iterator.isValid()) {
-      return true;
+    while (!iterator.isValid()) {
+      if (!isAtSkipLimit()) {
+        finished = true;
+        return false;
+      }
+      byte[] absentKey = resumeAtStopKey();
+      if (absentKey != null && stopsAtTombstones) {
+        tombstoneKey = absentKey;
+        break;
+      }
     }
-    finished = true;
+    return true;
+  }
+
+  /** Returns whether an invalid iterator has stopped at the skip limit, and not at its end. */
+  private boolean isAtSkipLimit() {
     try {
-      // A corrupted block also ends the iteration, and only the status tells the two apart.
+      // A corrupted block also ends the iteration, and only the status tells these apart.
       iterator.status();
+      return false;
     } catch (RocksDBException e) {
+      if (e.getStatus() != null && e.getStatus().getCode() == Status.Code.Incomplete) {
+        return true;
+      }
+      finished = true;
       throw database.translate(e);
     }
-    return false;
+  }
+
+  /**
+   * Seeks to the key at which the iterator stopped, and returns that key if it has no value. The
+   * Java API lacks the property "rocksdb.iterator.internal-key", but key() reads the same field.
+   */
+  private byte @Nullable [] resumeAtStopKey() {
+    byte[] stopKey = iterator.key();
+    if (descending) {
+      iterator.seekForPrev(stopKey);
+    } else {
+      iterator.seek(stopKey);
+    }
+    boolean isValid = iterator.isValid();
+    if ((!isValid && !isAtSkipLimit()) || !Arrays.equals(iterator.key(), stopKey)) {
+      return stopKey;
+    }
+    if (!isValid) {
+      throw new IllegalStateException(
+          "RocksDB skipped " + MAX_SKIPPED_ENTRIES + " entries without leaving one key");
+    }
+    return null;
+  }
+
+  @Override
+  public void stopAtTombstones() {
+    stopsAtTombstones = true;
+  }
+
+  @Override
+  public boolean isTombstone() {
+    return tombstoneKey != null;
   }
 
   @Override
   public byte[] getKey() {
     requireEntry();
+    if (tombstoneKey != null) {
+      return tombstoneKey;
+    }
     int length = iterator.key(transferBuffer);
     return length <= TRANSFER_BYTES ? Arrays.copyOf(transferBuffer, length) : iterator.key();
   }
@@ -81,6 +149,9 @@ final class RocksCursor implements Cursor {
   @Override
   public int copyValue(byte[] target) {
     requireEntry();
+    if (tombstoneKey != null) {
+      throw new IllegalStateException("The cursor is on a tombstone, which has no value");
+    }
     return iterator.value(target);
   }
 

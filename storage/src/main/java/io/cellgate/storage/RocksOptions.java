@@ -1,5 +1,6 @@
 package io.cellgate.storage;
 
+import java.util.List;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -8,12 +9,16 @@ import org.rocksdb.DataBlockIndexType;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.Options;
+import org.rocksdb.TablePropertiesCollectorFactory;
 
 /** RocksDB settings for point reads in a process that may be one of a thousand on its machine. */
 final class RocksOptions {
   private static final long MIN_WRITE_BUFFER_BYTES = 2L << 20;
   private static final long MAX_WRITE_BUFFER_BYTES = 64L << 20;
   private static final int BLOOM_BITS_PER_KEY = 10;
+
+  /** A file is compacted if half of any this many consecutive entries are tombstones. */
+  private static final int DELETION_WINDOW_ENTRIES = 8192;
 
   private RocksOptions() {}
 
@@ -35,6 +40,12 @@ final class RocksOptions {
               .setCacheIndexAndFilterBlocksWithHighPriority(true)
               .setPinTopLevelIndexAndFilter(true)
               .setPinL0FilterAndIndexBlocksInCache(true));
+    }
+    // Without this, a file of tombstones waits until its level is full, which may never happen.
+    try (TablePropertiesCollectorFactory collector =
+        TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(
+            DELETION_WINDOW_ENTRIES, DELETION_WINDOW_ENTRIES / 2, 0)) {
+      options.setTablePropertiesCollectorFactory(List.of(collector));
     }
     return options
         .setCompressionType(CompressionType.LZ4_COMPRESSION)

@@ -59,6 +59,7 @@ public final class VersionStore {
   private final Deque<VersionChain> chainsInLogOrder = new ArrayDeque<>();
 
   private final Deque<Change> changes = new ArrayDeque<>();
+  private final EmptyRanges emptyRanges = new EmptyRanges(chains);
   private long floorPosition;
   private long floorIndex;
   private long memoryBytes;
@@ -109,6 +110,7 @@ public final class VersionStore {
     for (; stagedCount < endIndex; stagedCount++) {
       Version version = versions.get(stagedCount);
       chainsInLogOrder.addLast(chains.addVersion(version));
+      emptyRanges.removeKey(version.write().key());
     }
     return stagedCount == versions.size();
   }
@@ -170,18 +172,34 @@ public final class VersionStore {
     return versions;
   }
 
-  /** Scans at {@code position}, and passes every chain up to the cursor to {@code onChain}. */
+  /**
+   * Scans at {@code position}. Up to the cursor, {@code onChain} gets at least every chain that has
+   * a version above {@code position}. The cursor must be closed before this store changes.
+   */
   public Cursor scan(
+      KeyRange range, boolean descending, long position, Consumer<VersionChain> onChain) {
+    return new SkippingCursor(
+        emptyRanges,
+        range,
+        descending,
+        position,
+        part -> mergeVersions(part, descending, position, onChain));
+  }
+
+  private Cursor mergeVersions(
       KeyRange range, boolean descending, long position, Consumer<VersionChain> onChain) {
     Iterator<VersionChain> remaining = chains.iterateChains(range, descending);
     Supplier<@Nullable Write> overlay =
         () -> {
-          while (remaining.hasNext()) {
+          for (int skippedCount = 1; remaining.hasNext(); skippedCount++) {
             VersionChain chain = remaining.next();
             onChain.accept(chain);
             Version version = chain.findAt(position);
             if (version != null) {
               return version.write();
+            }
+            if (skippedCount == MergeCursor.MAX_SKIPPED_KEYS) {
+              return new Write(chain.getNewest().write().key(), MergeCursor.UNCHANGED);
             }
           }
           return null;

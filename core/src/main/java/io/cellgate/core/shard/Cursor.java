@@ -2,8 +2,23 @@ package io.cellgate.core.shard;
 
 /** An ordered scan, initially before its first entry. Callers keep but never modify its arrays. */
 public interface Cursor extends AutoCloseable {
+  /** The work of reaching one tombstone, in rows of a page's budget. */
+  int TOMBSTONE_COST = 8;
+
   /** Moves to the next entry and returns whether there is one. */
   boolean advance();
+
+  /**
+   * Bounds the work of each later {@link #advance}: within a long run of keys without a visible
+   * row, it stops at some of them. Every scan on an event loop calls this, and ends its page there
+   * as it does at a row.
+   */
+  default void stopAtTombstones() {}
+
+  /** Returns whether the current key has no value. Never true before {@link #stopAtTombstones}. */
+  default boolean isTombstone() {
+    return false;
+  }
 
   byte[] getKey();
 

@@ -16,6 +16,16 @@ public abstract class ForwardingCursor implements Cursor {
   }
 
   @Override
+  public void stopAtTombstones() {
+    delegate.stopAtTombstones();
+  }
+
+  @Override
+  public boolean isTombstone() {
+    return delegate.isTombstone();
+  }
+
+  @Override
   public byte[] getKey() {
     return delegate.getKey();
   }

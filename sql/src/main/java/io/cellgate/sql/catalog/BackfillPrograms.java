@@ -43,8 +43,11 @@ final class BackfillPrograms {
     KeyRange rows = KeyRange.ofPrefix(Keys.getIndexPrefix(table.id(), IndexDefinition.PRIMARY_ID));
     List<byte[]> keys = new ArrayList<>();
     try (Cursor cursor = view.scan(new KeyRange(reader.readBytes(), rows.end()), false)) {
-      while (keys.size() < ShardProgram.MAX_KEYS_PER_PAGE && cursor.advance()) {
+      // A tombstone is listed like a row that is deleted later, so the next page starts after it.
+      cursor.stopAtTombstones();
+      for (int cost = 0; cost < ShardProgram.MAX_KEYS_PER_PAGE && cursor.advance(); ) {
         keys.add(cursor.getKey());
+        cost += cursor.isTombstone() ? Cursor.TOMBSTONE_COST : 1;
       }
     }
     encodeKeys(output, keys);

@@ -31,6 +31,9 @@ public record ExportProgram(
   private static final Object[] NO_PARAMETERS = {};
   private static final int INITIAL_ROW_BUFFER_BYTES = 4 << 10;
 
+  /** What a stop at a tombstone counts against the page size and the rate. */
+  private static final int BYTES_PER_TOMBSTONE = 256;
+
   private record ColumnRange(int first, int last) {}
 
   /** A decoded page. */
@@ -54,11 +57,17 @@ public record ExportProgram(
     byte[] rowBuffer = new byte[INITIAL_ROW_BUFFER_BYTES];
     int scannedBytes = 0;
     try (Cursor cursor = view.scan(getRemainingRange(continuation), false)) {
+      cursor.stopAtTombstones();
       boolean hasRow = cursor.advance();
       // Defaults of added columns can make the output larger than the input.
       while (hasRow
           && Math.max(scannedBytes, output.getSize()) < pageBytes
           && !hasProducedTooMuch.getAsBoolean()) {
+        if (cursor.isTombstone()) {
+          scannedBytes += BYTES_PER_TOMBSTONE;
+          hasRow = cursor.advance();
+          continue;
+        }
         int length = cursor.copyValue(rowBuffer);
         if (length > rowBuffer.length) {
           rowBuffer = new byte[length];

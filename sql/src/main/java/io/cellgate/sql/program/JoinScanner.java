@@ -139,12 +139,18 @@ final class JoinScanner {
     KeySpan remaining = resumeKey == null ? span : span.getPartFrom(resumeKey, descending);
     KeyRange range = new KeyRange(remaining.start(), requireNonNull(remaining.end()));
     try (Cursor cursor = view.scan(range, descending)) {
+      cursor.stopAtTombstones();
       // Most scans do not need their keys, and fetching one costs as much as fetching the row.
       boolean needsKeys = locking || scan.indexOnly();
       // The charge for the span covers its first entry.
       for (boolean isFirst = true; cursor.advance(); isFirst = false) {
         if (!isFirst && !chargeKey()) {
           return suspendAt(level, spanIndex, cursor.getKey());
+        }
+        if (cursor.isTombstone()) {
+          budget.chargeKeys(Cursor.TOMBSTONE_COST - 1);
+          resumePositions.clear();
+          continue;
         }
         byte[] key = needsKeys ? cursor.getKey() : EncodedRow.NO_KEY;
         boolean proceeds = visitEntry(level, key, cursor.getValue(), false);
