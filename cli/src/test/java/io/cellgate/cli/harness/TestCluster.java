@@ -76,8 +76,13 @@ public final class TestCluster implements AutoCloseable {
 
   /** Starts a cluster on free ports. */
   public static TestCluster start(LocalCluster.Options options) {
-    Path directory =
-        Path.of(System.getProperty("java.io.tmpdir"), "cellgate-test-" + UUID.randomUUID());
+    return start(
+        Path.of(System.getProperty("java.io.tmpdir"), "cellgate-test-" + UUID.randomUUID()),
+        options);
+  }
+
+  /** Starts the cluster in {@code directory}, which may hold a stopped one, on free ports. */
+  public static TestCluster start(Path directory, LocalCluster.Options options) {
     return new TestCluster(
         LocalCluster.up(
             directory,

@@ -1,0 +1,194 @@
+package io.cellgate.cli.export;
+
+import static io.cellgate.cli.harness.Queries.execute;
+import static io.cellgate.cli.harness.Queries.queryRows;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cellgate.cli.harness.CommandResult;
+import io.cellgate.cli.harness.Queries;
+import io.cellgate.cli.harness.TestCluster;
+import io.cellgate.cli.local.LocalCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Opens what format version 1 stored: a killed cluster with a log tail and an undecided
+ * transaction, two exports and a token. compatibility/create-fixture.sh wrote them.
+ */
+class CompatibilityIT {
+  private static final Path RESOURCE_DIRECTORY = Path.of("src/test/resources/compatibility");
+
+  @TempDir static Path directory;
+
+  private static TestCluster cluster;
+
+  /** The stored database. */
+  private static Connection stored;
+
+  /** A database that this build loads from the same statements. */
+  private static Connection reloaded;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    String archive = RESOURCE_DIRECTORY.resolve("format-1.tar.gz").toString();
+    CommandResult.run(new ProcessBuilder("tar", "-xzf", archive, "-C", directory.toString()))
+        .requireSuccess();
+    Path dataDirectory = directory.resolve("cellgate-test-" + UUID.randomUUID());
+    Files.move(directory.resolve("cluster"), dataDirectory);
+    cluster = TestCluster.start(dataDirectory, LocalCluster.Options.DEFAULT);
+    stored = cluster.connect("b");
+    reloaded = cluster.connect("b", cluster.createDatabase());
+    execute(
+        reloaded,
+        Files.readAllLines(RESOURCE_DIRECTORY.resolve("data.sql")).toArray(String[]::new));
+  }
+
+  @AfterAll
+  static void stopCluster() throws SQLException {
+    stored.close();
+    reloaded.close();
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT * FROM all_types ORDER BY id",
+        "SELECT HEX(c_binary), HEX(c_varbinary), HEX(c_blob) FROM all_types ORDER BY id",
+        "SELECT id FROM all_types WHERE c_varchar = 'UNI 😀' AND c_int > 0",
+        "SELECT id FROM all_types WHERE c_enum = 'paid'",
+        "SELECT id FROM all_types WHERE c_datetime < '2000-01-01'",
+        "SELECT id FROM all_types WHERE c_decimal < 0",
+        "SHOW COLUMNS FROM all_types"
+      })
+  void everyTypeAndIndexReadsAsIfWrittenNow(String sql) throws SQLException {
+    assertThat(queryRows(stored, sql)).isNotEmpty().isEqualTo(queryRows(reloaded, sql));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "int",
+        "decimal",
+        "double",
+        "text",
+        "general",
+        "unicode",
+        "bin",
+        "bytes",
+        "datetime",
+        "enum"
+      })
+  void everyKeyKeepsItsOrderAndItsShard(String keyType) throws SQLException {
+    String query = "SELECT k FROM key_" + keyType;
+    assertThat(queryRows(stored, query + " ORDER BY k"))
+        .hasSize(8)
+        .isEqualTo(queryRows(reloaded, query + " ORDER BY k"));
+    try (Statement scan = reloaded.createStatement();
+        ResultSet keys = scan.executeQuery(query);
+        PreparedStatement lookup = stored.prepareStatement(query + " WHERE k = ?")) {
+      while (keys.next()) {
+        lookup.setObject(1, keys.getObject(1));
+        assertThat(Queries.readRows(lookup.executeQuery())).containsExactly(keys.getString(1));
+      }
+    }
+  }
+
+  @Test
+  void logTailAndUndecidedTransactionAreAppliedAndTheTokenIsValid() throws Exception {
+    try (Connection connection = cluster.connect("c")) {
+      String token = Files.readString(directory.resolve("token.txt")).strip();
+      execute(connection, "SET position_token = '" + token + "'");
+      assertThat(queryRows(connection, "SELECT balance % 1000 FROM accounts WHERE id = 8"))
+          .containsExactly("108");
+      execute(connection, "SET read_mode = 'primary'");
+      assertThat(
+              queryRows(
+                  connection, "SELECT id, balance FROM accounts WHERE balance > 1000 ORDER BY id"))
+          .isEqualTo(IntStream.rangeClosed(1, 8).mapToObj(id -> id + " " + (1100 + id)).toList());
+      // The undecided transaction had locked these rows.
+      assertThat(queryRows(connection, "SELECT k FROM key_int FOR UPDATE")).hasSize(8);
+    }
+    assertThat(cluster.getStatus().nodes())
+        .as("the fixture holds an undecided transaction")
+        .anyMatch(node ->
+            node.process().counters().getOrDefault("node_recovered_transactions_total", 0L) > 0);
+  }
+
+  @Test
+  void generatedIdsAreNotReused() throws SQLException {
+    execute(stored, "INSERT INTO generated_ids (note) VALUES ('d')");
+    assertThat(queryRows(stored, "SELECT note FROM generated_ids WHERE id > 3"))
+        .containsExactly("d");
+  }
+
+  @Test
+  void accountsKeepTheirPasswordsAndRights() throws SQLException {
+    List<String> users = List.of("no_rights", "reader", "writer", "administrator");
+    List<String> statements =
+        List.of(
+            "SELECT * FROM accounts",
+            "DELETE FROM accounts WHERE id = 0",
+            "CREATE TABLE added (id INT PRIMARY KEY)");
+    String url = cluster.getJdbcUrl(TestCluster.Driver.MYSQL, "a", "app");
+    for (int level = 1; level < users.size(); level++) {
+      String sql = statements.get(level - 1);
+      String lowerUser = users.get(level - 1);
+      assertThatThrownBy(() -> executeAs(url, lowerUser, sql))
+          .hasMessageMatching("(?is).*(denied|read.only).*")
+          .hasMessageNotContaining("using password");
+      executeAs(url, users.get(level), sql);
+    }
+  }
+
+  @Test
+  void finishedExportIsReadable() throws Exception {
+    try (ExportFiles files = new ExportFiles(directory.resolve("export"))) {
+      assertThat(files.queryNumber("SELECT SUM(balance) FROM accounts")).isEqualTo(800);
+    }
+  }
+
+  @Test
+  void unfinishedExportResumesAtItsCut() throws Exception {
+    Path output = directory.resolve("unfinished-export");
+    cluster
+        .runCommand(
+            "export",
+            "--database",
+            "app",
+            "--tables",
+            "all_types,accounts",
+            "--format",
+            "csv",
+            "--resume",
+            "--output",
+            output.toString())
+        .requireSuccess();
+    try (ExportFiles files = new ExportFiles(output)) {
+      assertThat(files.queryRows("SELECT balance FROM accounts")).hasSize(8).containsOnly("100");
+      assertThat(files.queryNumber("SELECT COUNT(*) FROM all_types")).isEqualTo(3);
+    }
+  }
+
+  private static void executeAs(String url, String user, String sql) throws SQLException {
+    try (Connection connection = DriverManager.getConnection(url, user, "secret")) {
+      execute(connection, sql);
+    }
+  }
+}
