@@ -1,6 +1,9 @@
 package io.cellgate.core.error;
 
-/** Errors of the transaction and cut layers. */
+/**
+ * Errors of the transaction and cut layers. The session rolls back the whole transaction before a
+ * client receives one of SQLSTATE class 40.
+ */
 public enum ClusterError implements ErrorCode {
   INTERNAL(1105, "HY000"),
   TRANSACTION_TOO_LARGE(1197, "HY000"),
@@ -15,10 +18,13 @@ public enum ClusterError implements ErrorCode {
   NOT_FRESH(9001, "40001"),
   OVERLOADED(9002, "40001"),
   NO_PRIMARY(9003, "40001"),
-  OUTCOME_UNKNOWN(9004, "40003"),
+  /** Not 40003 or 08007: drivers and pools take both classes for a rollback, and may retry. */
+  OUTCOME_UNKNOWN(9004, "HY000"),
   INVALID_TOKEN(9005, "HY000"),
   /** A retained snapshot expired, was released or exceeds its disk budget. */
-  SNAPSHOT_UNAVAILABLE(9006, "HY000");
+  SNAPSHOT_UNAVAILABLE(9006, "HY000"),
+  /** A statement was refused after it had implicitly committed the open transaction. */
+  FAILED_AFTER_COMMIT(9007, "HY000");
 
   private final int code;
   private final String sqlState;

@@ -34,8 +34,11 @@ import org.jspecify.annotations.Nullable;
 final class QueryRunner implements RowSink, Callback<StatementResult> {
   private static final int MAX_ATTEMPTS = 8;
 
-  /** How long an interrupted statement may take to stop before its transaction is given up. */
-  private static final long INTERRUPT_GRACE_NANOS = MILLISECONDS.toNanos(200);
+  /** How long an interrupted autocommit statement may take to stop before its session is closed. */
+  private static final long STATEMENT_GRACE_NANOS = MILLISECONDS.toNanos(200);
+
+  /** The same in a transaction, which that would roll back: several round trips between sites. */
+  private static final long TRANSACTION_GRACE_NANOS = MILLISECONDS.toNanos(2000);
 
   private static final Object[] NO_PARAMETERS = {};
 
@@ -96,10 +99,23 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
     }
     interruption = error;
     timer.cancel();
-    timer = state.loop.loop.schedule(INTERRUPT_GRACE_NANOS, this::closeSession);
+    long graceNanos = transaction.isOpen() ? TRANSACTION_GRACE_NANOS : STATEMENT_GRACE_NANOS;
+    timer = state.loop.loop.schedule(graceNanos, this::closeSession);
     if (execution != null) {
       execution.cancel(error);
     }
+    // A paused execution has ended by now, and the next statement may have started.
+    if (execution != null && interruption != null && usesShards) {
+      transaction.cancelStatement();
+    }
+  }
+
+  /** Returns whether the running statement is a query, or a write that awaits a COMMIT. */
+  boolean isRunningWithoutCommit() {
+    return template != null
+        && (transaction.isOpen()
+            || !state.getSettings().isAutocommit
+            || template.getStatement() instanceof Select);
   }
 
   void resumeOutput() {
@@ -234,7 +250,6 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
   }
 
   private void sendError(DatabaseException error) {
-    transaction.reportFailure(error);
     clearStatement();
     responder.sendError(error);
   }

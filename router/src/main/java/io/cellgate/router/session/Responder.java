@@ -67,6 +67,7 @@ public final class Responder {
   void sendOk(long affectedRows, long lastInsertId, String info) {
     Runnable next = nextStatement;
     statementText = null;
+    state.transaction.reportSuccess();
     responses.writeOk(affectedRows, lastInsertId, finishDiagnostics(affectedRows), info);
     scheduleStatement(next);
   }
@@ -78,7 +79,8 @@ public final class Responder {
     scheduleStatement(next);
   }
 
-  void sendError(DatabaseException error) {
+  void sendError(DatabaseException cause) {
+    DatabaseException error = state.transaction.reportFailure(cause);
     nextStatement = null;
     statementText = null;
     state.diagnostics.failStatement(error, recordsNotes());

@@ -9,6 +9,7 @@ import io.cellgate.mysql.StateChange;
 import io.cellgate.router.variables.SessionSettings;
 import io.cellgate.router.variables.SystemVariables;
 import io.cellgate.router.variables.UserVariables;
+import io.cellgate.sql.SqlError;
 import io.cellgate.sql.Warnings;
 import io.cellgate.sql.ast.AccessLevel;
 import io.cellgate.sql.ast.Expression;
@@ -20,6 +21,7 @@ import io.cellgate.sql.execution.StatementEnvironment;
 import io.cellgate.sql.expression.SessionValue;
 import io.cellgate.sql.plan.VariableReader;
 import io.cellgate.sql.type.Numbers;
+import io.cellgate.sql.type.Values;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
@@ -40,6 +42,7 @@ public final class SessionState implements StatementEnvironment, VariableReader 
   final LoopState loop;
   final MysqlConnection connection;
   final Diagnostics diagnostics = new Diagnostics();
+  private final SessionToken token = new SessionToken();
   public final UserVariables userVariables;
   public final TransactionState transaction;
 
@@ -50,10 +53,8 @@ public final class SessionState implements StatementEnvironment, VariableReader 
   private String user = "";
   private @Nullable String database;
 
-  /** The token: at or above everything that the connection has read, written or been given. */
-  private long position;
-
-  private long reportedPosition;
+  /** The default database of the running statement, which a prepared one keeps from PREPARE. */
+  private @Nullable String statementDatabase;
 
   /** By variable name, or by "" for the database; null while there are none. */
   private @Nullable Map<String, StateChange> unreportedChanges;
@@ -72,7 +73,7 @@ public final class SessionState implements StatementEnvironment, VariableReader 
     this.transaction = new TransactionState(this);
   }
 
-  /** Restores the defaults. The token stays, so that a pooled connection reads its own writes. */
+  /** Leaves nothing of the previous borrower but the database and the observed position. */
   void reset(String newUser) {
     transaction.end();
     isLoadingTable = false;
@@ -81,6 +82,9 @@ public final class SessionState implements StatementEnvironment, VariableReader 
     connection.setIdleTimeout(settings.getIdleTimeout());
     userVariables.clear();
     unreportedChanges = null;
+    token.reset();
+    replicaStatementCount = 0;
+    primaryStatementCount = 0;
     lastInsertId = 0;
     diagnostics.reset();
   }
@@ -135,7 +139,13 @@ public final class SessionState implements StatementEnvironment, VariableReader 
 
   void setDatabase(@Nullable String name) {
     database = name;
-    addChange("", StateChange.ofDatabase(Objects.requireNonNullElse(name, "")));
+    if (Values.isTrue(settings.getValue("session_track_schema"))) {
+      addChange("", StateChange.ofDatabase(Objects.requireNonNullElse(name, "")));
+    }
+  }
+
+  void setStatementDatabase(@Nullable String name) {
+    statementDatabase = name;
   }
 
   public SessionSettings getSettings() {
@@ -155,15 +165,21 @@ public final class SessionState implements StatementEnvironment, VariableReader 
   }
 
   long getPosition() {
-    return position;
+    return token.getPosition();
   }
 
-  public void raisePosition(long newPosition) {
-    position = Math.max(position, newPosition);
+  /** Notes that the connection has read or written at {@code position}. */
+  void raisePosition(long position) {
+    token.observePosition(position);
   }
 
-  public long decodeToken(String token) {
-    return PositionToken.decode(server.options.clusterId(), token);
+  /** Applies the {@code position} of a token from the client, until the connection is reset. */
+  public void requestPosition(long position) {
+    token.requestPosition(position);
+  }
+
+  public long decodeToken(String text) {
+    return PositionToken.decode(server.options.clusterId(), text);
   }
 
   String encodeToken(long tokenPosition) {
@@ -172,8 +188,9 @@ public final class SessionState implements StatementEnvironment, VariableReader 
 
   List<StateChange> takeStateChanges() {
     List<StateChange> changes =
-        position == reportedPosition ? List.of() : loop.getTokenChange(position);
-    reportedPosition = position;
+        !transaction.hasUncommittedWrites() && token.takeChange()
+            ? loop.getTokenChange(getPosition())
+            : List.of();
     if (unreportedChanges != null) {
       changes = Stream.concat(unreportedChanges.values().stream(), changes.stream()).toList();
       unreportedChanges = null;
@@ -192,7 +209,7 @@ public final class SessionState implements StatementEnvironment, VariableReader 
     }
     Expression.SystemVariable system = (Expression.SystemVariable) variable;
     return switch (system.name()) {
-      case SystemVariables.POSITION_TOKEN -> encodeToken(position);
+      case SystemVariables.POSITION_TOKEN -> getToken();
       case "warning_count" -> diagnostics.getWarningCount();
       case "error_count" -> diagnostics.getErrorCount();
       case "last_insert_id", "identity" -> getSessionValue(SessionValue.LAST_INSERT_ID);
@@ -207,10 +224,10 @@ public final class SessionState implements StatementEnvironment, VariableReader 
       case LAST_INSERT_ID -> Numbers.fromUnsignedBits(lastInsertId);
       case ROW_COUNT -> diagnostics.getRowCount();
       case FOUND_ROWS -> diagnostics.getFoundRows();
-      case DATABASE -> database;
+      case DATABASE -> statementDatabase;
       case USER -> user + "@%";
       case VERSION -> SystemVariables.VERSION;
-      case POSITION_TOKEN -> encodeToken(position);
+      case POSITION_TOKEN -> getToken();
       case CONNECTION_ID -> (long) connection.getId();
     };
   }
@@ -253,6 +270,15 @@ public final class SessionState implements StatementEnvironment, VariableReader 
   @Override
   public boolean isZeroAutoIncrementKept() {
     return settings.keepsZeroAutoIncrement;
+  }
+
+  /** A caller would expect the token to cover its writes, which have no position yet. */
+  private String getToken() {
+    if (transaction.hasUncommittedWrites()) {
+      throw SqlError.TRANSACTION_IN_PROGRESS.toException(
+          "position_token can't cover the open transaction's writes; read it after COMMIT");
+    }
+    return encodeToken(getPosition());
   }
 
   private LocalDateTime getStatementTime() {

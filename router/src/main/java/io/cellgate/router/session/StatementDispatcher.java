@@ -44,13 +44,13 @@ final class StatementDispatcher {
   void execute(
       StatementTemplate template, @Nullable Object[] parameters, @Nullable String hintToken) {
     Statement statement = template.getStatement();
-
+    state.setStatementDatabase(template.getDatabase());
     AccessControl.checkStatement(statement, state);
     if (state.isLoadingTable && readsRows(statement)) {
       throw SqlError.unsupported("SELECT, UPDATE and DELETE between LOCK TABLES and UNLOCK TABLES");
     }
     if (hintToken != null) {
-      state.raisePosition(state.decodeToken(hintToken));
+      state.requestPosition(state.decodeToken(hintToken));
     }
     ValueBudget.runLimited(() -> {
       switch (statement) {
@@ -71,6 +71,10 @@ final class StatementDispatcher {
   /** Leaves DDL running, as MySQL does when its client disconnects. */
   void interruptQuery() {
     queries.interrupt(ClusterError.INTERRUPTED.toException("Query execution was interrupted"));
+  }
+
+  boolean isRunningWithoutCommit() {
+    return queries.isRunningWithoutCommit();
   }
 
   void resumeOutput() {
@@ -152,9 +156,7 @@ final class StatementDispatcher {
     if (begin.consistentSnapshot() && Boolean.FALSE.equals(begin.readOnly())) {
       throw SqlError.unsupported("READ WRITE with CONSISTENT SNAPSHOT, which runs on replicas");
     }
-    if (transaction.isLost()) {
-      transaction.end();
-    }
+    state.isLoadingTable = false;
     transaction.commitKeepingCharacteristics(
         responder.continueWith(_ -> {
           if (begin.consistentSnapshot()) {

@@ -29,7 +29,9 @@ final class StatusQueries {
     for (String name : settings.getVariables().getNames()) {
       values.put(name, settings.formatValue(name));
     }
-    values.put(SystemVariables.POSITION_TOKEN, state.encodeToken(state.getPosition()));
+    values.put(
+        SystemVariables.POSITION_TOKEN,
+        state.transaction.hasUncommittedWrites() ? "" : state.encodeToken(state.getPosition()));
     return selectVariables(values, show.where());
   }
 

@@ -59,6 +59,10 @@ public final class TransactionState {
   private boolean isPinned;
 
   private int statementSavepoint;
+  private boolean hasWritten;
+
+  /** Whether the running statement has committed writes, and the client does not know yet. */
+  private boolean hasUnreportedCommit;
 
   /** Whether the statement that has begun is a SELECT, whose reads go to the read log. */
   private boolean isQuery;
@@ -82,6 +86,10 @@ public final class TransactionState {
   /** Returns whether the open transaction's statements run at a cut that is already chosen. */
   public boolean hasFixedCut() {
     return isPinned && transaction == null;
+  }
+
+  boolean hasUncommittedWrites() {
+    return hasWritten && isOpen();
   }
 
   /** Returns the position of the open transaction's snapshot, or 0 if it has none yet. */
@@ -200,6 +208,7 @@ public final class TransactionState {
           "position_token is newer than this transaction's snapshot; start a new transaction");
     }
     state.countStatement(transaction != null);
+    hasWritten |= access == Plan.Access.WRITE;
     current.beginStatement(writes ? Footprint.LOCK : Footprint.READ);
     if (transaction != null) {
       statementSavepoint = transaction.createSavepoint();
@@ -245,15 +254,38 @@ public final class TransactionState {
     return false;
   }
 
-  /** Notes that the client receives {@code error}. As in MySQL, 1213 ends the transaction. */
-  void reportFailure(DatabaseException error) {
-    if (isOpen() ? error.hasCode(ClusterError.CONFLICT) : hasOpenedSession) {
+  /** Notes that the client receives an OK packet. */
+  void reportSuccess() {
+    hasUnreportedCommit = false;
+  }
+
+  /**
+   * Returns the error that the client receives for {@code error}. SQLSTATE class 40 tells it that
+   * the whole transaction was rolled back and can run again, so this method makes that true.
+   */
+  DatabaseException reportFailure(DatabaseException error) {
+    boolean meansRollback = error.getSqlState().startsWith("40");
+    if (isOpen() ? meansRollback : hasOpenedSession) {
       end();
     }
+    boolean isCommitted = hasUnreportedCommit;
+    hasUnreportedCommit = false;
+    return meansRollback && isCommitted
+        ? ClusterError.FAILED_AFTER_COMMIT.toException(
+            "The open transaction was committed, and then this statement failed (%d: %s)"
+                .formatted(error.getCode(), error.getMessage()))
+        : error;
   }
 
   boolean isLost() {
     return lossCause != null;
+  }
+
+  /** Fails the operation that is waiting on primaries, and keeps the transaction. */
+  void cancelStatement() {
+    if (transaction != null) {
+      transaction.cancelStatement();
+    }
   }
 
   /** Fails the operation that is waiting in the session, and with it the transaction. */
@@ -269,6 +301,7 @@ public final class TransactionState {
       Consumer<Long> onCommit =
           position -> {
             state.raisePosition(position);
+            hasUnreportedCommit = hasWritten;
             end();
             callback.onSuccess(position);
           };
@@ -296,6 +329,7 @@ public final class TransactionState {
     kind = Kind.AUTOCOMMIT;
     characteristics = TransactionCharacteristics.OF_SESSION;
     hasOpenedSession = false;
+    hasWritten = false;
     lossCause = null;
     savepoints.clear();
     if (heldPermits != null) {

@@ -142,7 +142,7 @@ public final class VariableAssignment {
     if (!transaction.isOpen()) {
       transaction.setCharacteristics(characteristics);
     }
-    state.raisePosition(tokenPosition);
+    state.requestPosition(tokenPosition);
     responder.sendOk();
   }
 

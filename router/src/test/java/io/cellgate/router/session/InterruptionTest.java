@@ -50,13 +50,27 @@ class InterruptionTest extends SessionFixture {
   }
 
   @Test
-  void transactionOfInterruptedWaitCannotCommit() throws SQLException {
+  void timeoutUndoesOnlyItsStatement() throws SQLException {
     execute(connection, "BEGIN", INCREMENT, "SET max_statement_time = 0.005");
     cluster.blocksBatches = true;
     assertFails(connection, INCREMENT, 3024);
     cluster.blocksBatches = false;
-    assertFails(connection, "COMMIT", 1213);
-    assertThat(queryRow(server.connect(), TOTAL)).isEqualTo("60");
+    execute(connection, "SET max_statement_time = 0", INCREMENT);
+    assertThat(queryRow(connection, TOTAL)).isEqualTo("62");
+    execute(connection, "ROLLBACK");
+    assertThat(queryRow(connection, TOTAL)).isEqualTo("60");
+  }
+
+  @Test
+  void killQueryUndoesOnlyItsStatement() throws SQLException {
+    Connection blocked = server.connect();
+    String id = queryRow(blocked, "SELECT CONNECTION_ID()");
+    execute(blocked, "BEGIN", INCREMENT);
+    CompletableFuture<Integer> errorCode = startBlockedStatement(blocked, INCREMENT);
+    execute(connection, "KILL QUERY " + id);
+    assertThat(errorCode.join()).isEqualTo(1317);
+    execute(blocked, "COMMIT");
+    assertThat(queryRow(blocked, TOTAL)).isEqualTo("61");
   }
 
   @Test

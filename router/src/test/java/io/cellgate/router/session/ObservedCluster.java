@@ -40,7 +40,7 @@ final class ObservedCluster implements Cluster {
   /** Each fails one batch, and rolls its transaction back. */
   final Queue<ClusterError> failures = new ConcurrentLinkedQueue<>();
 
-  /** While true, a batch waits until its session is closed, as if for a lock. */
+  /** While true, a batch waits until it is cancelled, as if for a lock. */
   volatile boolean blocksBatches;
 
   /** Log indexes are unavailable below this position. */
@@ -180,10 +180,15 @@ final class ObservedCluster implements Cluster {
         isRecorded = false;
         openSessionCount.decrementAndGet();
       }
+      cancelStatement();
+    }
+
+    @Override
+    public void cancelStatement() {
       Callback<List<Page>> interrupted = blockedBatch;
       blockedBatch = null;
       if (interrupted != null) {
-        interrupted.onFailure(ClusterError.INTERRUPTED.toException("closed"));
+        interrupted.onFailure(ClusterError.INTERRUPTED.toException("interrupted"));
       }
     }
 

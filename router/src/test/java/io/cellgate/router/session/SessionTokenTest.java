@@ -59,6 +59,29 @@ class SessionTokenTest extends SessionFixture {
   }
 
   @Test
+  void resetDropsTokenThatNoReadHasReached() throws SQLException {
+    long position = getPosition(connection);
+    execute(connection, "SET position_token = '" + encodeToken(1000) + "'");
+    execute(connection, "SELECT /*+ POSITION_TOKEN('" + encodeToken(2000) + "') */ 1");
+    connection.unwrap(JdbcConnection.class).resetServerState();
+    assertThat(getPosition(connection)).isEqualTo(position);
+  }
+
+  @Test
+  void noTokenIsGivenForUncommittedWrites() throws SQLException {
+    Connection tracking = server.connectWithOptions("mysql", "trackSessionState=true");
+    List<List<String>> changes = trackChanges(tracking);
+    execute(tracking, "BEGIN", INCREMENT, TOTAL);
+    assertThat(changes).isEmpty();
+    assertFails(tracking, TOKEN, 1568);
+    assertThat(queryRow(tracking, "SHOW VARIABLES LIKE 'position_token'"))
+        .isEqualTo("position_token|");
+    execute(tracking, "COMMIT");
+    assertThat(List.copyOf(changes))
+        .containsExactly(List.of("position_token", queryRow(tracking, TOKEN)));
+  }
+
+  @Test
   void invalidTokensAreRefused() {
     for (String token : List.of("", "garbage", PositionToken.encode(7, 1), encodeToken(1) + "A")) {
       assertFails(connection, "SET position_token = '" + token + "'", 9005);
@@ -80,12 +103,7 @@ class SessionTokenTest extends SessionFixture {
   @Test
   void tokenIsSentAsSessionState() throws SQLException {
     Connection tracking = server.connectWithOptions("mysql", "trackSessionState=true");
-    List<List<String>> changes = new ArrayList<>();
-    tracking
-        .unwrap(JdbcConnection.class)
-        .getServerSessionStateController()
-        .addSessionStateChangesListener(
-            state -> state.getSessionStateChangesList().forEach(c -> changes.add(c.getValues())));
+    List<List<String>> changes = trackChanges(tracking);
     for (String statement : List.of(TOTAL, INCREMENT)) {
       changes.clear();
       execute(tracking, statement);
@@ -124,6 +142,16 @@ class SessionTokenTest extends SessionFixture {
     execute(logged, INCREMENT, "SET read_mode = 'primary'", TOTAL);
     TestServer.waitUntil(() -> contentOf(file.toFile(), UTF_8).lines().count() >= 5);
     assertThat(contentOf(file.toFile(), UTF_8)).hasLineCount(5);
+  }
+
+  private static List<List<String>> trackChanges(Connection connection) throws SQLException {
+    List<List<String>> changes = new ArrayList<>();
+    connection
+        .unwrap(JdbcConnection.class)
+        .getServerSessionStateController()
+        .addSessionStateChangesListener(
+            state -> state.getSessionStateChangesList().forEach(c -> changes.add(c.getValues())));
+    return changes;
   }
 
   private static long getPosition(Connection connection) throws SQLException {

@@ -42,11 +42,11 @@ class TransactionTest extends SessionFixture {
   }
 
   @Test
-  void refusedStatementDoesNotMoveReplicaTransactionToAnotherCut() throws SQLException {
+  void failedStatementDoesNotMoveReplicaTransactionToAnotherCut() throws SQLException {
     execute(connection, "START TRANSACTION READ ONLY", TOTAL);
     execute(server.connect(), INCREMENT);
-    cluster.failures.add(ClusterError.NOT_FRESH);
-    assertFails(connection, TOTAL, 9001);
+    cluster.failures.add(ClusterError.INTERNAL);
+    assertFails(connection, TOTAL, 1105);
     assertThat(queryRow(connection, TOTAL)).isEqualTo("60");
   }
 
@@ -200,10 +200,10 @@ class TransactionTest extends SessionFixture {
 
   @Test
   void transactionLostToAnotherErrorCannotBeContinued() throws SQLException {
-    for (String next : List.of(INCREMENT, "COMMIT")) {
+    for (String next : List.of(INCREMENT, "COMMIT", "BEGIN", "SAVEPOINT a")) {
       execute(connection, "BEGIN", INCREMENT);
-      cluster.failures.add(ClusterError.NO_PRIMARY);
-      assertFails(connection, INCREMENT, 9003);
+      cluster.failures.add(ClusterError.TRANSACTION_TOO_LARGE);
+      assertFails(connection, INCREMENT, 1197);
       assertFails(connection, next, 1213);
       assertThat(queryRow(connection, TOTAL)).isEqualTo("60");
     }

@@ -23,7 +23,7 @@ class ReportTest {
     recordSuccesses(KEY, 990, 2);
     IntStream.range(0, 9)
         .forEach(_ -> timeline.recordError(KEY, new SQLException("", "40001", 9001), 1000));
-    timeline.recordError(KEY, new SQLException("", "40003", 9004), 1000);
+    timeline.recordError(KEY, new SQLException("", "HY000", 9004), 1000);
 
     RequestSummary requests = createResult(0).summarizeRequests(_ -> true);
     assertThat(requests.refusedCount()).isEqualTo(9);
