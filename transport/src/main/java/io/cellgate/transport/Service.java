@@ -11,5 +11,10 @@ public enum Service {
   /** Replica reports, from nodes to trackers and from trackers to routers. */
   TRACKING,
   /** Status, fault injection and operator commands. */
-  ADMIN
+  ADMIN;
+
+  /** Returns whether connections go to one replica, rather than to the process that hosts it. */
+  public boolean isServedByReplicas() {
+    return this == REPLICATION || this == SNAPSHOT || this == SHARD;
+  }
 }

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.cellgate.core.position.PositionClock;
 import io.cellgate.core.topology.NodeSpec;
 import io.cellgate.core.topology.Topology;
+import io.cellgate.transport.Network;
+import io.cellgate.transport.multiplex.Multiplexer;
 import io.cellgate.transport.netty.Credentials;
 import io.cellgate.transport.netty.EventLoops;
 import io.cellgate.transport.netty.NettyEventLoop;
@@ -19,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** An operator's connections to the nodes. It needs no router. Thread-safe. */
@@ -33,7 +36,9 @@ public final class NodeClient implements AutoCloseable {
   public NodeClient(Topology topology, Credentials credentials) {
     this.topology = topology;
     this.clock = new PositionClock(System::nanoTime, topology.getInitialPosition());
-    NettyNetwork network = new NettyNetwork(loop, credentials);
+    Network network =
+        new Multiplexer(loop, new NettyNetwork(loop, credentials), UnaryOperator.identity())
+            .openEndpoint(credentials.localId());
     for (NodeSpec node : topology.getNodes()) {
       links.put(node.id(), new NodeLink(node.id(), loop, network, clock, _ -> {}));
     }

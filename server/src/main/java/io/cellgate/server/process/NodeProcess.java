@@ -22,6 +22,8 @@ import io.cellgate.sql.program.ProgramDecoder;
 import io.cellgate.storage.Engine;
 import io.cellgate.storage.EngineCorruptedException;
 import io.cellgate.storage.RocksEngine;
+import io.cellgate.transport.Network;
+import io.cellgate.transport.multiplex.Multiplexer;
 import io.cellgate.transport.netty.EventLoops;
 import io.cellgate.transport.netty.NettyEventLoop;
 import io.cellgate.transport.netty.NettyNetwork;
@@ -32,6 +34,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -120,13 +123,15 @@ public final class NodeProcess {
     Topology topology = context.config().getTopology();
     NodeSpec spec = context.process().toNodeSpec();
     NettyNetwork network = new NettyNetwork(loop, context.credentials());
+    Network endpoint =
+        new Multiplexer(loop, network, UnaryOperator.identity()).openEndpoint(spec.id());
     context.enablePacing(loop);
     Disk rollbackRecord = new FileSystemDisk(context.directory().createRollbackRecordDirectory());
 
     ReplicatedLog.Factory logFactory =
         RaftLog.createFactory(
             new ReplicationEnvironment(
-                topology, spec, loop, network, clock, logDisk, rollbackRecord, context.counters()),
+                topology, spec, loop, endpoint, clock, logDisk, rollbackRecord, context.counters()),
             ReplicationOptions.DEFAULT,
             Files.exists(creationMarker));
     NodeLimits limits = NodeLimits.createDefault(Runtime.getRuntime().maxMemory());
@@ -136,7 +141,7 @@ public final class NodeProcess {
                 topology,
                 spec,
                 loop,
-                network,
+                endpoint,
                 clock,
                 engine,
                 logFactory,

@@ -11,6 +11,8 @@ import io.cellgate.server.CommandException;
 import io.cellgate.server.admin.ClusterAdmin;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.ProcessConfig;
+import io.cellgate.transport.Network;
+import io.cellgate.transport.multiplex.Multiplexer;
 import io.cellgate.transport.netty.EventLoops;
 import io.cellgate.transport.netty.NettyEventLoop;
 import io.cellgate.transport.netty.NettyNetwork;
@@ -23,6 +25,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 
 /**
  * Runs one router: a control loop for tracking and admin requests, which no query can delay, and
@@ -62,10 +65,11 @@ public final class RouterProcess {
     for (NettyEventLoop loop : loops.getLoops()) {
       NettyNetwork network = new NettyNetwork(loop, context.credentials());
       networks.put(loop, network);
+      Network endpoint = new Multiplexer(loop, network, UnaryOperator.identity()).openEndpoint(id);
       context.enablePacing(loop);
       sqlLoops.add(
           new SqlLoop(
-              loop, loop.callAndWait(() -> new ClusterClient(monitor, loop, network, results))));
+              loop, loop.callAndWait(() -> new ClusterClient(monitor, loop, endpoint, results))));
     }
     Supervisor supervisor =
         new Supervisor(

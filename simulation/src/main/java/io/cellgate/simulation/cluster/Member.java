@@ -7,7 +7,9 @@ import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.simulation.runtime.Machine;
 import io.cellgate.simulation.runtime.SimulatedProcess;
 import io.cellgate.transport.Network;
+import io.cellgate.transport.multiplex.Multiplexer;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A node or a router, across all of its restarts. */
@@ -31,7 +33,9 @@ public abstract sealed class Member permits SimulatedNode, SimulatedRouter {
       SimulatedProcess process = machine.startProcess();
       PositionClock newClock =
           new PositionClock(process::nanoTime, cluster.getTopology().getInitialPosition());
-      Network network = cluster.getNetwork().attach(process);
+      Network network =
+          new Multiplexer(process, cluster.getNetwork().attach(process), UnaryOperator.identity())
+              .openEndpoint(machine.getId());
       clock = newClock;
       process.execute(() -> runProgram(process, network, newClock));
     }

@@ -7,6 +7,7 @@ import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.transport.Connection;
 import io.cellgate.transport.Message;
 import io.cellgate.transport.Service;
+import io.cellgate.transport.multiplex.ChannelFrame;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.function.Function;
@@ -86,13 +87,16 @@ final class SimulatedConnection implements Connection {
     if (scheduler.isTracing()) {
       scheduler.trace(localMachine.getId() + " > " + remoteMachine.getId() + " " + message);
     }
-    long duplicateDelay = network.drawDuplicateDelay(service, message);
+    Message body = message instanceof ChannelFrame frame ? frame.body() : message;
+    boolean opensOrCloses =
+        message instanceof ChannelFrame frame && frame.kind() != ChannelFrame.Kind.DATA;
+    long duplicateDelay = opensOrCloses ? -1 : network.drawDuplicateDelay(service, body);
     if (duplicateDelay >= 0) {
-      byte[] replica = writer.toByteArray();
-      scheduler.schedule(duplicateDelay, () -> transmitMessage(replica, replica.length));
+      byte[] duplicate = writer.toByteArray();
+      scheduler.schedule(duplicateDelay, () -> transmitMessage(duplicate, duplicate.length));
     }
     transmitMessage(writer.getBuffer(), writer.getSize());
-    network.notifySend(sender, remoteMachine, message);
+    network.notifySend(sender, remoteMachine, body);
   }
 
   @Override
