@@ -279,7 +279,7 @@ public final class Export {
       throws IOException {
     List<ShardProgress> states = new ArrayList<>();
     for (int shard = 0; shard < topology.getShardCount(); shard++) {
-      states.add(directory.readState(shard));
+      states.add(directory.readState(shard).upgradeVersion(definition.format(), plans));
     }
     if (states.stream().anyMatch(state -> state.tableIndex() < plans.size())) {
       return null;

@@ -23,7 +23,7 @@ public record Manifest(
     String startTime,
     List<Shard> shards,
     List<Table> tables) {
-  static final int VERSION = 1;
+  static final int VERSION = 2;
 
   /** {@code logIndex} is that of the shard's last entry in the cut. */
   public record Shard(int shard, long logIndex) {}
@@ -52,7 +52,9 @@ public record Manifest(
       tables.add(
           new Table(
               plan.getName(),
-              plan.getColumns().stream().map(Manifest::describeColumn).toList(),
+              job.definition().format().getFileColumns(plan.getColumns()).stream()
+                  .map(Manifest::describeColumn)
+                  .toList(),
               job.definition().tables().get(tableIndex).filter(),
               files.stream().mapToLong(DataFile::rowCount).sum(),
               files));

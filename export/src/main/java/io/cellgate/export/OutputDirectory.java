@@ -3,6 +3,7 @@ package io.cellgate.export;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
@@ -10,8 +11,10 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.cellgate.core.auth.PrivateFiles;
 import io.cellgate.export.format.FileFormat;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.URLEncoder;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
@@ -53,7 +56,7 @@ final class OutputDirectory implements AutoCloseable {
 
   /** Takes the directory for a new export, which must not mix with any other files. */
   void claimForNewExport() throws IOException {
-    Files.createDirectories(root);
+    PrivateFiles.createDirectories(root);
     try (Stream<Path> entries = Files.list(root)) {
       if (entries.anyMatch(entry -> !entry.equals(workDirectory))) {
         throw new ExportException(root + " is not empty; choose another --output");
@@ -112,6 +115,19 @@ final class OutputDirectory implements AutoCloseable {
     writeJson(root.resolve("manifest.json"), manifest);
   }
 
+  /** Starts the temporary file of {@code shard} anew. */
+  OutputStream createTemporaryFile(int shard) throws IOException {
+    Files.deleteIfExists(getTemporaryFile(shard));
+    return PrivateFiles.openOutput(getTemporaryFile(shard), CREATE_NEW);
+  }
+
+  void deleteFile(Manifest.DataFile file) throws IOException {
+    Path path = root.resolve(file.path());
+    if (Files.deleteIfExists(path)) {
+      syncPath(requireNonNull(path.getParent()));
+    }
+  }
+
   Path getTemporaryFile(int shard) {
     return workDirectory.resolve("shard-" + shard + ".tmp");
   }
@@ -123,7 +139,7 @@ final class OutputDirectory implements AutoCloseable {
     String path =
         String.format(
             Locale.ROOT, "%s/shard-%04d-%05d.%s", directory, shard, part, format.getExtension());
-    Files.createDirectories(root.resolve(directory));
+    PrivateFiles.createDirectories(root.resolve(directory));
     syncPath(root);
     moveDurably(getTemporaryFile(shard), root.resolve(path));
     return path;
@@ -139,7 +155,7 @@ final class OutputDirectory implements AutoCloseable {
   /** All locks are ranges of one file, since closing any descriptor of a file drops its locks. */
   private boolean tryLock(long offset) throws IOException {
     if (lockFile == null) {
-      Files.createDirectories(workDirectory);
+      PrivateFiles.createDirectories(workDirectory);
       lockFile = FileChannel.open(workDirectory.resolve("lock"), CREATE, WRITE);
     }
     try {
@@ -165,8 +181,10 @@ final class OutputDirectory implements AutoCloseable {
 
   private void writeJson(Path file, Object value) throws IOException {
     Path temporaryFile = workDirectory.resolve(UUID.randomUUID() + ".tmp");
-    Files.writeString(
-        temporaryFile, MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(value) + "\n");
+    String text = MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(value) + "\n";
+    try (OutputStream output = PrivateFiles.openOutput(temporaryFile, CREATE_NEW)) {
+      output.write(text.getBytes(UTF_8));
+    }
     moveDurably(temporaryFile, file);
   }
 

@@ -65,8 +65,20 @@ final class ShardExporter {
         bytesPerSecond == 0
             ? MAX_PAGE_BYTES
             : Math.clamp(bytesPerSecond / PAGES_PER_SECOND, MIN_PAGE_BYTES, MAX_PAGE_BYTES);
-    this.state = context.directory().readState(shard);
+    this.state = loadState(context, shard);
     this.position = new ScanPosition(state.tableIndex(), state.nextKey());
+  }
+
+  /** Deletes the files of an earlier format version that this one writes differently. */
+  private static ShardProgress loadState(Context context, int shard) throws IOException {
+    ShardProgress stored = context.directory().readState(shard);
+    ShardProgress upgraded = stored.upgradeVersion(context.format(), context.plans());
+    for (ShardProgress.CompletedFile completed : stored.files()) {
+      if (!upgraded.files().contains(completed)) {
+        context.directory().deleteFile(completed.file());
+      }
+    }
+    return upgraded;
   }
 
   void exportTables() throws IOException, InterruptedException {
@@ -95,7 +107,7 @@ final class ShardExporter {
     long rowCount;
     try (OutputStream output =
             new BufferedOutputStream(
-                new DigestOutputStream(Files.newOutputStream(temporaryFile), digest),
+                new DigestOutputStream(directory.createTemporaryFile(shard), digest),
                 FILE_BUFFER_BYTES);
         RowWriter writer =
             context.format().createWriter(output, plan.getColumns(), context.bufferBytes())) {

@@ -14,7 +14,9 @@ import io.cellgate.server.config.ProcessConfig;
 import io.cellgate.workload.client.JdbcDriver;
 import io.cellgate.workload.marketplace.Dataset;
 import io.cellgate.workload.marketplace.Loader;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -110,6 +112,31 @@ class ExportFaultIT {
       export.waitForExit().requireSuccess();
     }
 
+    assertReconciled(1);
+  }
+
+  @Test
+  void resumeRewritesTheTablesThatFormatVersion1WroteDifferently() throws Exception {
+    executeDdl("CREATE TABLE wide (id INT PRIMARY KEY, amount DECIMAL(65,30))");
+    executeDdl("INSERT INTO wide VALUES (1, 1.5), (2, 1.5), (3, 1.5), (4, 1.5)");
+    String selection = SLOW_SELECTION.replace("refunds,", "refunds,wide,");
+    try (ExportProcess export = new ExportProcess(cluster, output, selection)) {
+      export.waitUntilMidway("buyers");
+    }
+    Path state = output.resolve(".work/shard-0.json");
+    Files.writeString(state, Files.readString(state).replaceFirst("\"version\" : 2,", ""));
+    Files.writeString(output.resolve("wide/shard-0000-00000.parquet"), "version 1");
+    Path keptFile = output.resolve("payments/shard-0000-00000.parquet");
+    FileTime keptTime = Files.getLastModifiedTime(keptFile);
+
+    runExport(SELECTION.replace("refunds,", "refunds,wide,") + " --resume").requireSuccess();
+
+    assertThat(Files.getLastModifiedTime(keptFile)).isEqualTo(keptTime);
+    try (ExportFiles files = new ExportFiles(output)) {
+      assertThat(files.queryRows("SELECT amount FROM wide"))
+          .hasSize(4)
+          .containsOnly("1.5" + "0".repeat(29));
+    }
     assertReconciled(1);
   }
 

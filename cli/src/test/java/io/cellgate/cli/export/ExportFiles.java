@@ -36,7 +36,8 @@ final class ExportFiles implements AutoCloseable {
       String source =
           manifest.format() == FileFormat.PARQUET
               ? "read_parquet('%s')"
-              : "read_csv('%s', header = true, all_varchar = true, allow_quoted_nulls = false)";
+              : "read_csv('%s', header = true, all_varchar = true, allow_quoted_nulls = false,"
+                  + " delim = ',', quote = '\"', escape = '\"', max_line_size = 50000000)";
       Queries.execute(
           duckDb, "CREATE VIEW \"" + table.name() + "\" AS FROM " + source.formatted(files));
       assertThat(queryNumber("SELECT COUNT(*) FROM \"" + table.name() + "\""))

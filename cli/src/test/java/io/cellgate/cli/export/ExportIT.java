@@ -5,17 +5,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cellgate.cli.harness.CommandResult;
 import io.cellgate.cli.harness.Queries;
 import io.cellgate.cli.harness.TestCluster;
+import io.cellgate.export.Manifest;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the files of an export contain, as DuckDB reads them. */
 class ExportIT {
@@ -80,6 +87,152 @@ class ExportIT {
       }
       assertThat(files.queryRows("SELECT typeof(\"at\"), epoch_ms(\"at\") FROM t WHERE id = 1"))
           .containsExactly("TIMESTAMP WITH TIME ZONE 1000000000000");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"parquet", "raw-csv"})
+  void everyTypeReadsBackExactly(String format) throws Exception {
+    boolean isCsv = !format.equals("parquet");
+    String nines = "9".repeat(38);
+    List<EdgeValues> cases =
+        List.of(
+            EdgeValues.of("TINYINT", "TINYINT", "-128", "127"),
+            EdgeValues.of("TINYINT UNSIGNED", "UTINYINT", "0", "255"),
+            EdgeValues.of("SMALLINT", "SMALLINT", "-32768", "32767"),
+            EdgeValues.of("MEDIUMINT UNSIGNED", "UINTEGER", "0", "16777215"),
+            EdgeValues.of("INT UNSIGNED", "UINTEGER", "0", "2147483648", "4294967295"),
+            EdgeValues.of("BIGINT", "BIGINT", "-9223372036854775808", "9223372036854775807"),
+            EdgeValues.of("BIGINT UNSIGNED", "UBIGINT", "0", "18446744073709551615"),
+            new EdgeValues("BIT", "v::BOOLEAN", List.of("0", "1"), List.of("false", "true")),
+            EdgeValues.of("DECIMAL(1,1)", "DECIMAL(1,1)", "-0.9", "0"),
+            EdgeValues.of("DECIMAL(18,18)", "DECIMAL(18,18)", "-0." + nines.substring(20), "0"),
+            EdgeValues.of("DECIMAL(19,0)", "DECIMAL(19,0)", nines.substring(19), "-128", "128"),
+            EdgeValues.of("DECIMAL(38,0)", "DECIMAL(38,0)", nines, "-" + nines, "0", "-1"),
+            EdgeValues.of("DECIMAL(39,0)", "VARCHAR", "9" + nines, "-1", "0"),
+            EdgeValues.of(
+                "DECIMAL(65,30)",
+                "VARCHAR",
+                "-" + "9".repeat(35) + "." + "9".repeat(30),
+                "0." + "0".repeat(29) + "1",
+                "1.5" + "0".repeat(29)),
+            EdgeValues.of("FLOAT", "FLOAT", "3.4028234e38", "-1.17549435e-38", "16777215", "0.1"),
+            EdgeValues.of(
+                "DOUBLE", "DOUBLE", "1.7976931348623157e308", "5e-324", "0.30000000000000004"),
+            EdgeValues.of("DATE", "DATE", "0001-01-01", "1582-10-10", "9999-12-31"),
+            EdgeValues.of(
+                "DATETIME(6)",
+                "TIMESTAMP",
+                "0001-01-01 00:00:00.000001",
+                "9999-12-31 23:59:59.999999"),
+            EdgeValues.of("DATETIME(2)", "TIMESTAMP", "1969-12-31 23:59:59.99"),
+            new EdgeValues(
+                "TIMESTAMP(3)",
+                isCsv ? "epoch_ms(v::TIMESTAMP)" : "epoch_ms(v)",
+                List.of("'1970-01-01 00:00:01'", "'2038-01-19 03:14:07.999'"),
+                List.of("1000", "2147483647999")),
+            new EdgeValues(
+                "TIME(6)",
+                isCsv ? "epoch_us(v::INTERVAL)" : "v",
+                List.of("'-838:59:59'", "'838:59:59'", "'-00:00:00.000001'"),
+                List.of("-3020399000000", "3020399000000", "-1")),
+            EdgeValues.of(
+                "VARCHAR(9)", "VARCHAR", "", " ", "NULL", "\"", "\r", "\n\n", "#,;", "😀"),
+            new EdgeValues(
+                "MEDIUMTEXT",
+                "v",
+                List.of("'a\\0b'", "'\\\\N'", "REPEAT('\"', 1500000)"),
+                List.of("'a' || chr(0) || 'b'", "'\\N'", "repeat('\"', 1500000)")),
+            EdgeValues.of("ENUM('', '1', 'a,b')", "VARCHAR", "", "1", "a,b"),
+            EdgeValues.of("JSON", "VARCHAR", "null", "\"\"", "{\"a\": [18446744073709551615]}"),
+            new EdgeValues(
+                "VARBINARY(3)",
+                isCsv ? "unhex(v)" : "v",
+                List.of("''", "x'00'", "x'ff0d0a'"),
+                List.of("''::BLOB", "unhex('00')", "unhex('ff0d0a')")));
+    StringJoiner columns =
+        new StringJoiner(",", "CREATE TABLE t (k INT, id INT, ", ", PRIMARY KEY (k, id))");
+    List<String> inserts = new ArrayList<>();
+    for (int index = 0; index < cases.size(); index++) {
+      columns.add("c" + index + " " + cases.get(index).type() + " NULL");
+    }
+    for (int row = 0; row < 9; row++) {
+      StringJoiner values = new StringJoiner(",", "(1, " + row + ", ", ")");
+      for (EdgeValues column : cases) {
+        values.add(row < column.inserted().size() ? column.inserted().get(row) : "NULL");
+      }
+      inserts.add(values.toString());
+    }
+    executeSql(columns.toString(), "INSERT INTO t VALUES " + String.join(",", inserts));
+
+    try (ExportFiles files = exportFiles("--tables", "t", "--format", format)) {
+      for (int index = 0; index < cases.size(); index++) {
+        EdgeValues column = cases.get(index);
+        for (int row = 0; row < 9; row++) {
+          String expected = row < column.expected().size() ? column.expected().get(row) : "NULL";
+          assertThat(
+                  files.queryRows(
+                      "SELECT (%s) IS NOT DISTINCT FROM (%s) FROM (SELECT c%d AS v FROM t WHERE id::INT = %d)"
+                          .formatted(column.expression(), expected, index, row)))
+              .as("%s: %s", column.type(), expected)
+              .containsExactly("true");
+        }
+      }
+    }
+  }
+
+  /**
+   * Values of a SQL type, and what DuckDB's {@code expression} of the column {@code v} must give.
+   */
+  private record EdgeValues(
+      String type, String expression, List<String> inserted, List<String> expected) {
+    static EdgeValues of(String type, String duckDbType, String... texts) {
+      List<String> literals = Stream.of(texts).map(text -> "'" + text + "'").toList();
+      return new EdgeValues(
+          type,
+          "v::" + duckDbType,
+          literals,
+          literals.stream().map(literal -> literal + "::" + duckDbType).toList());
+    }
+  }
+
+  @Test
+  void csvOfOneNullableColumnHasNoEmptyLine() throws Exception {
+    executeSql("CREATE TABLE t (v TEXT)", "INSERT INTO t VALUES (NULL), (''), ('a'), (NULL)");
+
+    try (ExportFiles files = exportFiles("--tables", "t", "--format", "csv")) {
+      assertThat(files.queryRows("SELECT v FROM t ORDER BY v"))
+          .containsExactly("", "a", "null", "null");
+      assertThat(files.getManifest().tables().getFirst().columns())
+          .extracting(Manifest.Column::name)
+          .containsExactly("v", "_empty");
+    }
+    for (Path file : listTree(directory)) {
+      if (file.toString().endsWith(".csv")) {
+        assertThat(Files.readAllLines(file)).doesNotContain("");
+      }
+    }
+  }
+
+  @Test
+  void onlyTheOwnerCanReadExportsAndNodeFiles() throws Exception {
+    executeSql("CREATE TABLE t (id INT PRIMARY KEY)", "INSERT INTO t VALUES (1)");
+    runExport(directory.resolve("new/export"), "--tables", "t").requireSuccess();
+
+    List<Path> paths = new ArrayList<>(listTree(directory.resolve("new")));
+    paths.removeIf(path -> path.endsWith(".work/lock"));
+    Path state = cluster.getDataDirectory().resolve("shard-0-a-0/state");
+    paths.addAll(List.of(state, state.resolve("log"), state.resolve("engine/ACTIVE")));
+    for (Path path : paths) {
+      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+          .as("the mode of %s", path)
+          .endsWith("------");
+    }
+  }
+
+  private static List<Path> listTree(Path root) throws IOException {
+    try (Stream<Path> paths = Files.walk(root)) {
+      return paths.toList();
     }
   }
 

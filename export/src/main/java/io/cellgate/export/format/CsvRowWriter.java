@@ -6,6 +6,7 @@ import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.sql.schema.ColumnDefinition;
 import io.cellgate.sql.schema.TextRows;
+import io.cellgate.sql.type.SqlType;
 import io.cellgate.sql.type.TypeFamily;
 import io.cellgate.sql.type.TypeKind;
 import java.io.IOException;
@@ -21,7 +22,10 @@ final class CsvRowWriter implements RowWriter {
   private static final int FLUSH_BYTES = 128 << 10;
   private static final String FORMULA_STARTS = "=+-@\t\r\n";
 
+  private static final String PADDING_NAME = "_empty";
+
   private final OutputStream output;
+  private final boolean isPadded;
   private final TypeKind[] kinds;
   private final boolean escapesFormulas;
   private final ByteWriter buffer = new ByteWriter();
@@ -30,11 +34,26 @@ final class CsvRowWriter implements RowWriter {
     this.output = output;
     this.kinds = columns.stream().map(column -> column.type().kind()).toArray(TypeKind[]::new);
     this.escapesFormulas = escapesFormulas;
-    for (int column = 0; column < kinds.length; column++) {
-      byte[] name = columns.get(column).name().getBytes(UTF_8);
+    List<ColumnDefinition> header = addPaddingColumn(columns);
+    this.isPadded = header.size() > columns.size();
+    for (int column = 0; column < header.size(); column++) {
+      byte[] name = header.get(column).name().getBytes(UTF_8);
       writeText(name, 0, name.length);
-      endField(column);
+      endField(column == header.size() - 1);
     }
+  }
+
+  /**
+   * Adds a column of NULLs to a single nullable one. Its NULL would be an empty line, which readers
+   * skip, and a quoted empty field is the empty string.
+   */
+  static List<ColumnDefinition> addPaddingColumn(List<ColumnDefinition> columns) {
+    ColumnDefinition first = columns.getFirst();
+    if (columns.size() > 1 || !first.nullable()) {
+      return columns;
+    }
+    String name = first.name().equalsIgnoreCase(PADDING_NAME) ? PADDING_NAME + "2" : PADDING_NAME;
+    return List.of(first, ColumnDefinition.of(name, SqlType.BIGINT, true));
   }
 
   @Override
@@ -62,7 +81,10 @@ final class CsvRowWriter implements RowWriter {
       if (length != TextRows.NULL_LENGTH) {
         writeValue(kinds[column], rows.getBuffer(), rows.skip(length), length);
       }
-      endField(column);
+      endField(column == kinds.length - 1 && !isPadded);
+    }
+    if (isPadded) {
+      endField(true);
     }
   }
 
@@ -104,11 +126,11 @@ final class CsvRowWriter implements RowWriter {
     return index < end && FORMULA_STARTS.indexOf(bytes[index]) >= 0;
   }
 
-  private void endField(int column) {
-    if (column < kinds.length - 1) {
-      buffer.writeByte(',');
-    } else {
+  private void endField(boolean isLast) {
+    if (isLast) {
       buffer.writeByte('\r').writeByte('\n');
+    } else {
+      buffer.writeByte(',');
     }
   }
 

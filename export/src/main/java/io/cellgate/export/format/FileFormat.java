@@ -34,6 +34,18 @@ public enum FileFormat {
     return name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 
+  /** Returns the columns of a file whose rows have {@code columns}. */
+  public List<ColumnDefinition> getFileColumns(List<ColumnDefinition> columns) {
+    return this == PARQUET ? columns : CsvRowWriter.addPaddingColumn(columns);
+  }
+
+  /** Returns whether readers misread the files that format version 1 wrote for {@code columns}. */
+  public boolean differsFromVersion1(List<ColumnDefinition> columns) {
+    return this == PARQUET
+        ? columns.stream().anyMatch(column -> ParquetTypes.isWideDecimal(column.type()))
+        : getFileColumns(columns).size() != columns.size();
+  }
+
   /** Starts a file on {@code output}, holding about {@code bufferBytes} in memory at most. */
   public RowWriter createWriter(
       OutputStream output, List<ColumnDefinition> columns, long bufferBytes) throws IOException {

@@ -79,7 +79,7 @@ final class ParquetColumn {
       case INT32 -> new IntegerEncoder(sqlType, false);
       case INT64 -> new IntegerEncoder(sqlType, true);
       case BINARY ->
-          sqlType.kind() == TypeKind.DECIMAL
+          sqlType.kind() == TypeKind.DECIMAL && !ParquetTypes.isWideDecimal(sqlType)
               ? new ParsedValueEncoder(sqlType)
               : new StringEncoder();
       default -> new ParsedValueEncoder(sqlType);

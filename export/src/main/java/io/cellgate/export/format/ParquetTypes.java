@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** The Parquet type of each SQL type. */
 final class ParquetTypes {
   private static final int MAX_INT64_PRECISION = 18;
+  private static final int MAX_PORTABLE_PRECISION = 38;
 
   private ParquetTypes() {}
 
@@ -29,6 +30,11 @@ final class ParquetTypes {
             column.nullable() ? Repetition.OPTIONAL : Repetition.REQUIRED)
         .as(chooseLogicalType(column.type()))
         .named(column.name());
+  }
+
+  /** Such a column is text: DuckDB misreads it as a decimal, and Spark refuses it. */
+  static boolean isWideDecimal(SqlType type) {
+    return type.kind() == TypeKind.DECIMAL && type.length() > MAX_PORTABLE_PRECISION;
   }
 
   private static PrimitiveTypeName choosePrimitiveType(SqlType type) {
@@ -49,7 +55,10 @@ final class ParquetTypes {
       case TINYINT, SMALLINT, INT, BIGINT ->
           LogicalTypeAnnotation.intType(type.getBitCount(), !type.unsigned());
       case MEDIUMINT -> LogicalTypeAnnotation.intType(Integer.SIZE, !type.unsigned());
-      case DECIMAL -> LogicalTypeAnnotation.decimalType(type.scale(), type.length());
+      case DECIMAL ->
+          isWideDecimal(type)
+              ? LogicalTypeAnnotation.stringType()
+              : LogicalTypeAnnotation.decimalType(type.scale(), type.length());
       case DATE -> LogicalTypeAnnotation.dateType();
       case DATETIME, TIMESTAMP ->
           LogicalTypeAnnotation.timestampType(

@@ -10,7 +10,7 @@ import org.apache.parquet.column.values.plain.BooleanPlainValuesWriter;
 import org.apache.parquet.column.values.plain.PlainValuesWriter;
 import org.apache.parquet.io.api.Binary;
 
-/** Bits, floating-point numbers and decimals above 18 digits, which are parsed to objects. */
+/** Bits, floating-point numbers and decimals of 19 to 38 digits, which are parsed to objects. */
 final class ParsedValueEncoder extends LibraryEncoder {
   ParsedValueEncoder(SqlType type) {
     super(

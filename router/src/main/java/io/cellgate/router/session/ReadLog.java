@@ -1,11 +1,14 @@
 package io.cellgate.router.session;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.cellgate.core.auth.PrivateFiles;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -93,6 +96,9 @@ final class ReadLog implements AutoCloseable {
     if (Files.exists(file) && Files.size(file) >= MAX_FILE_BYTES) {
       Files.move(file, file.resolveSibling(file.getFileName() + ".1"), REPLACE_EXISTING);
     }
-    Files.writeString(file, Files.exists(file) ? text : HEADER + text, CREATE, APPEND);
+    byte[] bytes = (Files.exists(file) ? text : HEADER + text).getBytes(UTF_8);
+    try (OutputStream output = PrivateFiles.openOutput(file, CREATE, APPEND)) {
+      output.write(bytes);
+    }
   }
 }

@@ -11,6 +11,7 @@ import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
@@ -68,6 +69,10 @@ public final class DataDirectory {
     FileChannel channel =
         FileChannel.open(getLockFile(), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     LOCKED_CHANNELS.add(channel);
+    // An operator may have created the directory, and earlier releases left its files readable.
+    if (Files.getOwner(path).equals(Files.getOwner(getLockFile()))) {
+      Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwx------"));
+    }
     // findPid holds the lock for an instant.
     for (int attempt = 1; channel.tryLock() == null; attempt++) {
       if (attempt == LOCK_ATTEMPT_COUNT) {

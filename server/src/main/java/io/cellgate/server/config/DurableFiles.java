@@ -2,6 +2,7 @@ package io.cellgate.server.config;
 
 import static java.util.Objects.requireNonNull;
 
+import io.cellgate.core.auth.PrivateFiles;
 import io.cellgate.server.CommandException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -10,7 +11,6 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Comparator;
 import java.util.stream.Stream;
 
@@ -36,11 +36,7 @@ public final class DurableFiles {
   /** Creates {@code directory} and its missing parents with mode 700. */
   public static void createDirectories(Path directory) {
     try {
-      if (!Files.isDirectory(directory)) {
-        Files.createDirectories(
-            directory,
-            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-      }
+      PrivateFiles.createDirectories(directory);
     } catch (IOException e) {
       throw new CommandException("cannot create the directory " + directory + ": " + e, e);
     }

@@ -1,0 +1,38 @@
+package io.cellgate.core.auth;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.file.Files;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Creates files and directories that only their owner can read, whatever the umask is. */
+public final class PrivateFiles {
+  private PrivateFiles() {}
+
+  /** Creates {@code directory} and its missing parents with mode 700. */
+  public static void createDirectories(Path directory) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      Files.createDirectories(
+          directory,
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    }
+  }
+
+  /** Opens {@code file} for writing. If {@code options} create it, it gets mode 600. */
+  public static OutputStream openOutput(Path file, OpenOption... options) throws IOException {
+    Set<OpenOption> allOptions = new HashSet<>(List.of(options));
+    allOptions.add(StandardOpenOption.WRITE);
+    return Channels.newOutputStream(
+        Files.newByteChannel(
+            file,
+            allOptions,
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"))));
+  }
+}
