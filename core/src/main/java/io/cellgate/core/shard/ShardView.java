@@ -28,6 +28,19 @@ public interface ShardView extends KeyValueReader {
    */
   byte @Nullable [] getForUpdate(byte[] key);
 
+  /**
+   * Returns the value that single-shard transactions last committed to {@code key}, whatever the
+   * snapshot is. It takes no lock, and a later change does not affect this transaction.
+   */
+  default byte @Nullable [] getLatest(byte[] key) {
+    return get(key);
+  }
+
+  /** Returns a number that rises whenever a forced recovery may have lost this shard's writes. */
+  default long getRecoveryEpoch() {
+    return 0;
+  }
+
   /** Locks and writes {@code key}. The node keeps both arrays. */
   void put(byte[] key, byte[] value);
 

@@ -10,6 +10,7 @@ import io.cellgate.node.service.ProgramRunner;
 import io.cellgate.node.state.ForwardingCursor;
 import io.cellgate.node.state.IntentIndex;
 import io.cellgate.node.state.Suspension;
+import io.cellgate.replication.RecoveryEpoch;
 import io.cellgate.storage.MergeCursor;
 import io.cellgate.storage.Version;
 import io.cellgate.storage.VersionChain;
@@ -132,6 +133,17 @@ final class TransactionView implements ShardView {
 
     Write newest = lockKey(key);
     return newest == null ? versions.get(key, Long.MAX_VALUE) : newest.value();
+  }
+
+  @Override
+  public byte @Nullable [] getLatest(byte[] key) {
+    IntentIndex.Entry unapplied = commits.getUnapplied().findNewestDecided(key);
+    return unapplied == null ? versions.get(key, Long.MAX_VALUE) : unapplied.write().value();
+  }
+
+  @Override
+  public long getRecoveryEpoch() {
+    return RecoveryEpoch.fromTerm(context.state().getApplied().term());
   }
 
   @Override

@@ -51,9 +51,16 @@ final class StatusQueries {
   }
 
   static Select showWarnings(SessionStatement.ShowWarnings show, Diagnostics diagnostics) {
+    if (show.countOnly()) {
+      String name = show.errorsOnly() ? "@@session.error_count" : "@@session.warning_count";
+      long count = show.errorsOnly() ? diagnostics.getErrorCount() : diagnostics.getWarningCount();
+      return selectRows(List.of(createIntegerColumn(name)), List.of(createRow(count)), null);
+    }
     List<List<Literal>> rows =
         diagnostics.getConditions().stream()
             .filter(warning -> !show.errorsOnly() || warning.level() == Warning.Level.ERROR)
+            .skip(show.offset())
+            .limit(show.limit())
             .map(warning ->
                 createRow(
                     warning.level().getLabel(),

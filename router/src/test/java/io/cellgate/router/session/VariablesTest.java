@@ -114,6 +114,10 @@ class VariablesTest extends SessionFixture {
     assertThat(queryRows(connection, "SHOW WARNINGS")).isEmpty();
     assertFails(connection, "SELECT * FROM missing", 1146);
     assertThat(queryRow(connection, "SHOW WARNINGS")).startsWith("Error|1146|");
+    assertThat(queryRows(connection, "SHOW ERRORS LIMIT 1, 1")).isEmpty();
+    assertThat(queryRow(connection, "SHOW COUNT(*) WARNINGS")).isEqualTo("1");
+    assertThat(queryRow(connection, "SELECT @@warning_count, ROW_COUNT()")).isEqualTo("1|-1");
+    assertThat(queryRow(connection, "SHOW COUNT(*) ERRORS")).isEqualTo("0");
   }
 
   @Test

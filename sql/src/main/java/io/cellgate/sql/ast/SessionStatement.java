@@ -38,8 +38,9 @@ public sealed interface SessionStatement extends Statement {
   /** SHOW STATUS, with {@code where} as in {@link ShowVariables}. */
   record ShowStatus(boolean global, @Nullable Expression where) implements SessionStatement {}
 
-  /** SHOW WARNINGS, or SHOW ERRORS if {@code errorsOnly}. */
-  record ShowWarnings(boolean errorsOnly) implements SessionStatement {}
+  /** SHOW WARNINGS, or SHOW ERRORS if {@code errorsOnly}; with COUNT(*) if {@code countOnly}. */
+  record ShowWarnings(boolean errorsOnly, boolean countOnly, long offset, long limit)
+      implements SessionStatement {}
 
   record ShowProcessList(boolean full) implements SessionStatement {}
 

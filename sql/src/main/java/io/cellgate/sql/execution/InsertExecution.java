@@ -9,7 +9,6 @@ import io.cellgate.sql.program.InsertProgram;
 import io.cellgate.sql.program.WriteResult;
 import io.cellgate.sql.schema.RowFormat;
 import io.cellgate.sql.schema.ShardHash;
-import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,7 +25,6 @@ final class InsertExecution extends WriteExecution {
   }
 
   private final Operation.Insert insert;
-  private final TableDefinition table;
 
   /** The AUTO_INCREMENT column, or -1. */
   private final int idColumn;
@@ -37,9 +35,11 @@ final class InsertExecution extends WriteExecution {
 
   InsertExecution(
       Operation.Insert insert, ExecutionContext context, Callback<StatementResult> callback) {
-    super(context, discardTakenRange(insert, context, callback));
+    super(
+        insert.program().table().definition(),
+        context,
+        discardTakenRange(insert, context, callback));
     this.insert = insert;
-    table = insert.program().table().definition();
     idColumn = insert.program().table().findAutoIncrementColumn();
   }
 

@@ -6,7 +6,6 @@ import io.cellgate.sql.plan.Operation;
 import io.cellgate.sql.plan.Route;
 import io.cellgate.sql.program.KeySpan;
 import io.cellgate.sql.schema.Keys;
-import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.schema.TextRows;
 import io.cellgate.sql.type.Row;
 import java.util.ArrayList;
@@ -22,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 final class ModifyByKeysExecution extends WriteExecution implements RowSink {
   private final Operation.ModifyByKeys modify;
   private final Route route;
-  private final TableDefinition table;
 
   /** The keys that are not yet in a request. */
   private final Map<Integer, List<KeySpan>> keysByShard = new TreeMap<>();
@@ -31,10 +29,9 @@ final class ModifyByKeysExecution extends WriteExecution implements RowSink {
 
   ModifyByKeysExecution(
       Operation.ModifyByKeys modify, ExecutionContext context, Callback<StatementResult> callback) {
-    super(context, callback);
+    super(modify.keyQuery().route().table(), context, callback);
     this.modify = modify;
     route = modify.keyQuery().route();
-    table = route.table();
   }
 
   @Override

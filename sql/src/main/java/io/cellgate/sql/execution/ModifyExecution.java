@@ -9,7 +9,7 @@ final class ModifyExecution extends WriteExecution {
 
   ModifyExecution(
       Operation.Modify modify, ExecutionContext context, Callback<StatementResult> callback) {
-    super(context, callback);
+    super(modify.route().table(), context, callback);
     this.modify = modify;
   }
 

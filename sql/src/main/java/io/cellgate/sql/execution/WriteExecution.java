@@ -23,12 +23,16 @@ import org.jspecify.annotations.Nullable;
  * also commits, so an autocommit write that fits one page of one shard is a single request.
  */
 abstract class WriteExecution extends StepwiseExecution {
+  final TableDefinition table;
+
   private final NavigableMap<Integer, Deque<ShardRequest>> requestsByShard = new TreeMap<>();
   private WriteResult total = WriteResult.NONE;
   private boolean prepared;
 
-  WriteExecution(ExecutionContext context, Callback<StatementResult> callback) {
+  WriteExecution(
+      TableDefinition table, ExecutionContext context, Callback<StatementResult> callback) {
     super(context, callback);
+    this.table = table;
     warnings.setStrict(true);
   }
 

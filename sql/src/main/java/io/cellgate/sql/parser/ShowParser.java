@@ -35,11 +35,8 @@ final class ShowParser {
       return new SessionStatement.ShowVariables(global, parseVariableFilter());
     } else if (tokens.accept("STATUS")) {
       return new SessionStatement.ShowStatus(global, parseVariableFilter());
-    } else if (tokens.isAt("WARNINGS") || tokens.isAt("ERRORS")) {
-      SessionStatement statement =
-          new SessionStatement.ShowWarnings(tokens.advance().equals("ERRORS"));
-      tokens.refuse("LIMIT", "SHOW WARNINGS with LIMIT");
-      return statement;
+    } else if (tokens.isAt("WARNINGS") || tokens.isAt("ERRORS") || tokens.isAt("COUNT")) {
+      return parseShowWarnings();
     } else if (tokens.accept("PROCESSLIST")) {
       return new SessionStatement.ShowProcessList(full);
     } else if (tokens.accept("CUT")) {
@@ -63,6 +60,26 @@ final class ShowParser {
           parseFilter(subject, parseDatabase(null), null);
       default -> parseFilter(subject, null, null);
     };
+  }
+
+  private Statement parseShowWarnings() {
+    boolean countOnly = tokens.accept("COUNT", "(", "*", ")");
+    boolean errorsOnly = tokens.accept("ERRORS");
+    if (!errorsOnly) {
+      tokens.expect("WARNINGS");
+    }
+    long offset = 0;
+    long limit = Long.MAX_VALUE;
+    if (!countOnly && tokens.accept("LIMIT")) {
+      limit = tokens.readInteger(Long.MAX_VALUE);
+      if (tokens.accept(",")) {
+        offset = limit;
+        limit = tokens.readInteger(Long.MAX_VALUE);
+      } else if (tokens.accept("OFFSET")) {
+        offset = tokens.readInteger(Long.MAX_VALUE);
+      }
+    }
+    return new SessionStatement.ShowWarnings(errorsOnly, countOnly, offset, limit);
   }
 
   private Subject parseSubject() {

@@ -63,8 +63,11 @@ final class MemorySession implements Transaction {
           cluster.recordBatch(requests);
           takeSnapshot();
           try {
-            assertThat(requests.stream().map(this::executeRequest).map(Page::continuation))
-                .containsOnlyNulls();
+            if (requests.stream()
+                .anyMatch(request -> executeRequest(request).continuation() != null)) {
+              rollbackTo(savepoint);
+              return false;
+            }
           } catch (DatabaseException _) {
             rollbackTo(savepoint);
             return false;

@@ -88,6 +88,16 @@ final class MemoryView implements ShardView {
   }
 
   @Override
+  public byte @Nullable [] getLatest(byte[] key) {
+    return shard.get(key, Long.MAX_VALUE);
+  }
+
+  @Override
+  public long getRecoveryEpoch() {
+    return shard.recoveryEpoch;
+  }
+
+  @Override
   public void put(byte[] key, byte[] value) {
     startOperation("put");
     writeKey(key, Optional.of(value));
