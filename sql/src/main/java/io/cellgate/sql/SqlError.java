@@ -95,7 +95,8 @@ public enum SqlError implements ErrorCode {
   STATEMENT_TIMEOUT(3024, "HY000"),
   INVALID_JSON(3140, "22032"),
   INVALID_JSON_PATH(3143, "42000"),
-  QUERY_MEMORY_EXCEEDED(3170, "HY000");
+  QUERY_MEMORY_EXCEEDED(3170, "HY000"),
+  UNKNOWN_CONSTRAINT(3940, "HY000");
 
   private final int code;
   private final String sqlState;

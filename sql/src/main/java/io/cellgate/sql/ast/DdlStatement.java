@@ -98,7 +98,8 @@ public sealed interface DdlStatement extends Statement {
 
   record AddKey(KeySpec key, boolean ifNotExists) implements Alteration {}
 
-  record DropKey(String name, boolean ifExists) implements Alteration {}
+  /** {@code isConstraint} is for DROP CONSTRAINT, which names only a unique key. */
+  record DropKey(String name, boolean ifExists, boolean isConstraint) implements Alteration {}
 
   record RenameTo(TableName target) implements Alteration {}
 

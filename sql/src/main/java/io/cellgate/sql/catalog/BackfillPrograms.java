@@ -39,7 +39,7 @@ final class BackfillPrograms {
   static byte @Nullable [] scanKeys(
       ShardView view, byte[] arguments, byte @Nullable [] continuation, ByteWriter output) {
     ByteReader reader = new ByteReader(arguments);
-    TableDefinition table = readGuardedBuild(view, reader).table();
+    TableDefinition table = readGuardedTable(view, IndexBuild.readFrom(reader));
     KeyRange rows = KeyRange.ofPrefix(Keys.getIndexPrefix(table.id(), IndexDefinition.PRIMARY_ID));
     List<byte[]> keys = new ArrayList<>();
     try (Cursor cursor = view.scan(new KeyRange(reader.readBytes(), rows.end()), false)) {
@@ -58,13 +58,14 @@ final class BackfillPrograms {
   static byte @Nullable [] writeEntries(
       ShardView view, byte[] arguments, byte @Nullable [] continuation, ByteWriter output) {
     ByteReader reader = new ByteReader(arguments);
-    IndexBuild build = readGuardedBuild(view, reader);
-    StoredRow row = new StoredRow(build.table());
+    IndexBuild build = IndexBuild.readFrom(reader);
+    TableDefinition table = readGuardedTable(view, build);
+    StoredRow row = new StoredRow(table);
     for (byte[] primaryKey : reader.readList(ByteReader::readBytes)) {
       byte[] rowBytes = view.getForUpdate(primaryKey);
       if (rowBytes != null) {
         row.reset(rowBytes);
-        build.indexes().forEach(index -> writeEntry(view, build.table(), index, row, primaryKey));
+        build.indexes().forEach(index -> writeEntry(view, table, index, row, primaryKey));
       }
     }
     return null;
@@ -91,13 +92,16 @@ final class BackfillPrograms {
     return writer.writeList(keys, (key, output) -> output.writeBytes(key));
   }
 
-  /** Guards the indexes, not the table's version: no ALTER TABLE changes how rows are encoded. */
-  private static IndexBuild readGuardedBuild(ShardView view, ByteReader reader) {
-    IndexBuild build = IndexBuild.readFrom(reader);
-    for (IndexDefinition index : build.indexes()) {
-      view.requireValue(
-          CatalogKeys.getBuildKey(build.table().id(), index.id()), CatalogKeys.BUILD_MARKER);
-    }
-    return build;
+  /**
+   * Returns the shard's own definition of the table, since ALTER TABLE can run beside a build and
+   * change how values become keys, as a new ENUM member does.
+   */
+  private static TableDefinition readGuardedTable(ShardView view, IndexBuild build) {
+    byte[] value = view.get(CatalogKeys.getTableKey(build.tableId()));
+    CatalogTable table =
+        build.requireIndexes(
+            value == null ? null : CatalogTable.readFrom(CatalogKeys.openValue(value)));
+    table.getGuard().require(view);
+    return table.definition();
   }
 }

@@ -59,7 +59,7 @@ public final class Catalog {
     return name;
   }
 
-  /** Returns the number of DDL transactions that this catalog reflects. */
+  /** Returns a number that each DDL transaction raises. It is 0 for the initial catalog. */
   public long getGeneration() {
     return generation;
   }

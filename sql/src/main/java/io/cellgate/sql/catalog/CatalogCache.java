@@ -43,6 +43,7 @@ public final class CatalogCache {
           SqlError.DATA_TOO_LONG,
           SqlError.DATA_TRUNCATED,
           SqlError.COLUMN_OUT_OF_RANGE);
+  private static final CutOptions SITE_CUT = new CutOptions(0, Cluster.MAX_STALENESS_NANOS);
 
   private final AtomicReference<Catalog> catalog = new AtomicReference<>(Catalog.createInitial());
 
@@ -55,24 +56,36 @@ public final class CatalogCache {
     return requireNonNull(catalog.get());
   }
 
-  /**
-   * Reads the catalog from a primary, which has every acknowledged change. If none answers in time,
-   * reads it from replicas. Theirs can be 5 s old and so cannot prove that an object is missing: it
-   * is returned only if {@code isSufficient} accepts it. Otherwise both reads are repeated, until
-   * the refresh fails with {@link ClusterError#NO_PRIMARY}.
-   */
+  /** Like the method below, with the site cut for the replicas. */
   public void refresh(
       Cluster cluster,
       EventLoop loop,
       Predicate<Catalog> isSufficient,
       Callback<Catalog> callback) {
-    refreshUntil(loop.nanoTime() + REFRESH_TIMEOUT_NANOS, cluster, loop, isSufficient, callback);
+    refresh(cluster, loop, SITE_CUT, isSufficient, callback);
+  }
+
+  /**
+   * Reads the catalog from a primary, which has every acknowledged change. If none answers in time,
+   * reads it from replicas at {@code cut}. Theirs can be 5 s old and so cannot prove that an object
+   * is missing: it is returned only if {@code isSufficient} accepts it. Otherwise both reads are
+   * repeated, until the refresh fails with {@link ClusterError#NO_PRIMARY}.
+   */
+  public void refresh(
+      Cluster cluster,
+      EventLoop loop,
+      CutOptions cut,
+      Predicate<Catalog> isSufficient,
+      Callback<Catalog> callback) {
+    refreshUntil(
+        loop.nanoTime() + REFRESH_TIMEOUT_NANOS, cluster, loop, cut, isSufficient, callback);
   }
 
   private void refreshUntil(
       long deadlineNanoTime,
       Cluster cluster,
       EventLoop loop,
+      CutOptions cut,
       Predicate<Catalog> isSufficient,
       Callback<Catalog> callback) {
     Consumer<Catalog> onReplicaCatalog =
@@ -82,11 +95,11 @@ public final class CatalogCache {
           } else if (loop.nanoTime() - deadlineNanoTime < 0) {
             loop.schedule(
                 RETRY_DELAY_NANOS,
-                () -> refreshUntil(deadlineNanoTime, cluster, loop, isSufficient, callback));
+                () -> refreshUntil(deadlineNanoTime, cluster, loop, cut, isSufficient, callback));
           } else {
             callback.onFailure(
                 ClusterError.NO_PRIMARY.toException(
-                    "Refused: the request does not match the replicas' schema or accounts, and no primary is reachable to check for a recent change"));
+                    "Refused: no primary is reachable to check for a recent change of the schema or accounts"));
           }
         };
     readFromPrimary(
@@ -94,7 +107,8 @@ public final class CatalogCache {
         loop,
         callback::onSuccess,
         () ->
-            refreshFromReplicas(cluster, loop, Callback.of(onReplicaCatalog, callback::onFailure)));
+            refreshFromReplicas(
+                cluster, loop, cut, Callback.of(onReplicaCatalog, callback::onFailure)));
   }
 
   private void readFromPrimary(
@@ -108,6 +122,8 @@ public final class CatalogCache {
         cluster.beginTransaction(new TransactionOptions(0, PRIMARY_TIMEOUT_NANOS));
     Cancellable timeout = loop.schedule(PRIMARY_TIMEOUT_NANOS, session::close);
     readAndClose(
+        cluster,
+        loop,
         session,
         shards.getFirst(),
         Callback.of(
@@ -121,10 +137,16 @@ public final class CatalogCache {
             }));
   }
 
-  /** Reads the catalog at the site cut. If it is unchanged, this costs one point read. */
+  /** Reads the catalog at the site cut. */
   public void refreshFromReplicas(Cluster cluster, EventLoop loop, Callback<Catalog> callback) {
+    refreshFromReplicas(cluster, loop, SITE_CUT, callback);
+  }
+
+  /** Returns a catalog no older than that at {@code cut}. An unchanged one costs one point read. */
+  public void refreshFromReplicas(
+      Cluster cluster, EventLoop loop, CutOptions cut, Callback<Catalog> callback) {
     List<Integer> shards = chooseShards(cluster, loop, false, MAX_REPLICA_ATTEMPTS);
-    readFromReplicas(cluster, shards.isEmpty() ? List.of(0) : shards, callback);
+    readFromReplicas(cluster, loop, cut, shards.isEmpty() ? List.of(0) : shards, callback);
   }
 
   /** Keeps {@code candidate} if it is newer than the cached catalog, and returns the newer one. */
@@ -134,27 +156,44 @@ public final class CatalogCache {
             cached -> candidate.getGeneration() > cached.getGeneration() ? candidate : cached));
   }
 
-  private void readFromReplicas(Cluster cluster, List<Integer> shards, Callback<Catalog> callback) {
+  private void readFromReplicas(
+      Cluster cluster,
+      EventLoop loop,
+      CutOptions cut,
+      List<Integer> shards,
+      Callback<Catalog> callback) {
     Consumer<DatabaseException> onFailure =
         shards.size() == 1
             ? callback::onFailure
-            : _ -> readFromReplicas(cluster, shards.subList(1, shards.size()), callback);
+            : _ -> readFromReplicas(cluster, loop, cut, shards.subList(1, shards.size()), callback);
     readAndClose(
-        cluster.openCut(new CutOptions(0, Cluster.MAX_STALENESS_NANOS)),
+        cluster,
+        loop,
+        cluster.openCut(cut),
         shards.getFirst(),
         Callback.of(callback::onSuccess, onFailure));
   }
 
-  private void readAndClose(ShardSession session, int shard, Callback<Catalog> callback) {
-    CatalogReader.readCatalog(
+  private void readAndClose(
+      Cluster cluster,
+      EventLoop loop,
+      ShardSession session,
+      int shard,
+      Callback<Catalog> callback) {
+    Consumer<CatalogReader.Result> onResult =
+        result -> {
+          if (result.hasLostChanges()) {
+            new DdlExecutor(cluster, loop, this).repairCatalog(callback);
+          } else {
+            callback.onSuccess(publishCatalog(result.newest()));
+          }
+        };
+    CatalogReader.readStoredCatalog(
         session,
         shard,
         false,
         getCatalog(),
-        Sessions.closeBefore(
-            session,
-            Callback.of(
-                result -> callback.onSuccess(publishCatalog(result)), callback::onFailure)));
+        Sessions.closeBefore(session, Callback.of(onResult, callback::onFailure)));
   }
 
   /** Returns up to {@code limit} shards that have a usable copy, from a random one on. */

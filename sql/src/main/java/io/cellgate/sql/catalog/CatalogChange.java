@@ -16,14 +16,24 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The writes that turn one catalog into the next. They are the same on every shard. */
+/** The writes that turn one catalog into a later one, on a shard that stores the first. */
 final class CatalogChange {
   /** A null value deletes the key. */
   private final NavigableMap<byte[], byte @Nullable []> writes = new TreeMap<>(KeyRange.KEY_ORDER);
 
   private final List<KeyRange> discardedRanges = new ArrayList<>();
 
-  CatalogChange(Catalog before, CatalogObjects after) {
+  /** The keys of {@link UniqueViolations} for the unique indexes that become readable. */
+  private final List<byte[]> violationKeys = new ArrayList<>();
+
+  private final long expectedGeneration;
+
+  private final boolean isEmpty;
+
+  CatalogChange(Catalog before, CatalogEditor editor) {
+    expectedGeneration = before.getGeneration();
+
+    CatalogObjects after = editor.getObjects();
     CatalogObjects previous = before.copyObjects();
     NavigableMap<byte[], byte[]> oldEntries = previous.toEntries();
     NavigableMap<byte[], byte[]> newEntries = after.toEntries();
@@ -33,32 +43,31 @@ final class CatalogChange {
       }
     });
     oldEntries.keySet().forEach(key -> writes.put(key, null));
-    if (writes.isEmpty()) {
-      return;
-    }
+    isEmpty = writes.isEmpty();
     if (before.getGeneration() == 0) {
       // The initial catalog is implicit, so its unchanged entries are not stored yet.
       writes.putAll(newEntries);
     }
-    writes.put(CatalogKeys.GENERATION_KEY, CatalogKeys.encodeNumber(before.getGeneration() + 1));
-    previous.tables.forEach(
-        (id, table) -> discardDroppedData(table.definition(), after.tables.get(id)));
+    writes.put(CatalogKeys.GENERATION_KEY, CatalogKeys.encodeNumber(editor.getGeneration()));
+    previous.tables.forEach((id, table) -> compareTable(table.definition(), after.tables.get(id)));
   }
 
   boolean isEmpty() {
-    return writes.isEmpty();
+    return isEmpty;
   }
 
-  List<ShardRequest> createRequests(int shardCount) {
+  List<ShardRequest> createRequests(IntStream shards) {
     byte[] arguments =
         new ByteWriter()
+            .writeVarLong(expectedGeneration)
+            .writeList(violationKeys, (key, writer) -> writer.writeBytes(key))
             .writeList(
                 writes.entrySet(),
                 (write, writer) ->
                     writer.writeBytes(write.getKey()).writeNullableBytes(write.getValue()))
             .writeList(discardedRanges, KeyRange::writeTo)
             .toByteArray();
-    return IntStream.range(0, shardCount)
+    return shards
         .mapToObj(shard -> CatalogPrograms.Kind.WRITE.createRequest(shard, arguments))
         .toList();
   }
@@ -67,6 +76,11 @@ final class CatalogChange {
   static byte @Nullable [] applyChange(
       ShardView view, byte[] arguments, byte @Nullable [] continuation, ByteWriter output) {
     ByteReader reader = new ByteReader(arguments);
+    if (CatalogKeys.decodeNumber(view.getForUpdate(CatalogKeys.GENERATION_KEY))
+        != reader.readVarLong()) {
+      throw CatalogRepair.createMismatchError();
+    }
+    reader.readList(ByteReader::readBytes).forEach(key -> UniqueViolations.requireNone(view, key));
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
       byte[] key = reader.readBytes();
       byte[] value = reader.readNullableBytes();
@@ -80,15 +94,19 @@ final class CatalogChange {
     return null;
   }
 
-  private void discardDroppedData(TableDefinition table, @Nullable CatalogTable successor) {
+  private void compareTable(TableDefinition table, @Nullable CatalogTable successor) {
     if (successor == null) {
       writes.put(CatalogKeys.getCounterKey(table.id()), null);
       discardedRanges.add(KeyRange.ofPrefix(Keys.getTablePrefix(table.id())));
       return;
     }
     for (IndexDefinition index : table.indexes()) {
-      if (successor.definition().indexes().stream().noneMatch(kept -> kept.id() == index.id())) {
+      IndexDefinition kept = successor.findIndex(index.id());
+      if (kept == null) {
+
         discardedRanges.add(KeyRange.ofPrefix(Keys.getIndexPrefix(table.id(), index.id())));
+      } else if (index.unique() && !index.readable() && kept.readable()) {
+        violationKeys.add(UniqueViolations.getKey(table, index));
       }
     }
   }

@@ -1,9 +1,13 @@
 package io.cellgate.sql.catalog;
 
-import io.cellgate.core.error.ClusterError;
-import io.cellgate.core.error.DatabaseException;
+import static java.util.Objects.requireNonNull;
+
 import io.cellgate.sql.SqlError;
+import io.cellgate.sql.schema.IndexDefinition;
+import io.cellgate.sql.schema.TableDefinition;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The next generation of a catalog while a DDL transaction edits it. */
@@ -13,14 +17,20 @@ final class CatalogEditor {
 
   private final Catalog original;
   private final CatalogObjects objects;
+  private final long generation;
 
-  CatalogEditor(Catalog original) {
+  /**
+   * The new generation is at least {@code minGeneration}, which is a recent position. So it differs
+   * from one that a forced recovery lost, but that a router still has in its cache.
+   */
+  CatalogEditor(Catalog original, long minGeneration) {
+    this.generation = Math.max(original.getGeneration() + 1, minGeneration);
     this.original = original;
     this.objects = original.copyObjects();
   }
 
   long getGeneration() {
-    return original.getGeneration() + 1;
+    return generation;
   }
 
   CatalogObjects getObjects() {
@@ -49,15 +59,20 @@ final class CatalogEditor {
     objects.putTable(builder.build(getGeneration()));
   }
 
+  /** Returns the build of the indexes that this edit has added to {@code previous}, if any. */
+  Optional<IndexBuild> findBuild(CatalogTable previous) {
+    TableDefinition table =
+        requireNonNull(objects.tables.get(previous.definition().id())).definition();
+    List<IndexDefinition> added =
+        table.indexes().stream().filter(index -> index.id() >= previous.nextIndexId()).toList();
+    return added.isEmpty() ? Optional.empty() : Optional.of(new IndexBuild(table.id(), added));
+  }
+
   /** Makes the backfilled indexes readable, and returns {@code build}. */
   IndexBuild completeBuild(IndexBuild build) {
-    CatalogTable table = objects.tables.get(build.table().id());
-    if (table == null
-        || table.definition().indexes().stream().filter(build::includes).count()
-            < build.indexes().size()) {
-      throw createDroppedBuildError(build);
-    }
-    TableBuilder builder = new TableBuilder(table);
+    TableBuilder builder =
+        new TableBuilder(build.requireIndexes(objects.tables.get(build.tableId())));
+
     builder.markReadable(build::includes);
     putTable(builder);
     return build;
@@ -65,19 +80,13 @@ final class CatalogEditor {
 
   /** Drops the indexes of {@code build} that are not readable, and returns it. */
   IndexBuild abortBuild(IndexBuild build) {
-    CatalogTable table = objects.tables.get(build.table().id());
+    CatalogTable table = objects.tables.get(build.tableId());
     if (table != null) {
       TableBuilder builder = new TableBuilder(table);
       builder.removeIndexes(index -> build.includes(index) && !index.readable());
       putTable(builder);
     }
     return build;
-  }
-
-  static DatabaseException createDroppedBuildError(IndexBuild build) {
-    return ClusterError.INTERRUPTED.toException(
-        "Another statement dropped or replaced index '%s' of table '%s' while it was being built"
-            .formatted(build.indexes().getFirst().name(), build.table().name()));
   }
 
   static void checkObjectCount(Map<?, ?> objectsOfKind, String kind) {

@@ -10,13 +10,12 @@ import org.jspecify.annotations.Nullable;
  * The keys under the prefix 0x00. Every shard holds the same entries, except for the counters.
  *
  * <pre>
- * 00 'g'                      generation: the number of DDL transactions so far
+ * 00 'g'                      generation, which each DDL transaction raises
  * 00 'o' 'n'                  the next table id
  * 00 'o' 'd' name             database
  * 00 'o' 't' table id         table
  * 00 'o' 'u' user             account
  * 00 'v' table id             the table's version, which programs guard
- * 00 'b' table id, index id   present while the index is being built, which backfills guard
  * 00 'a' table id             the highest reserved AUTO_INCREMENT value, on one shard
  * </pre>
  *
@@ -33,7 +32,6 @@ final class CatalogKeys {
 
   static final byte[] GENERATION_KEY = startKey('g').toByteArray();
   static final KeyRange OBJECT_RANGE = KeyRange.ofPrefix(startKey(OBJECT).toByteArray());
-  static final byte[] BUILD_MARKER = startValue().toByteArray();
 
   private CatalogKeys() {}
 
@@ -49,8 +47,8 @@ final class CatalogKeys {
     return startKey('v').writeLong(tableId).toByteArray();
   }
 
-  static byte[] getBuildKey(long tableId, int indexId) {
-    return startKey('b').writeLong(tableId).writeInt(indexId).toByteArray();
+  static byte[] getTableKey(long tableId) {
+    return startObjectKey(TABLE).writeLong(tableId).toByteArray();
   }
 
   static byte[] getCounterKey(long tableId) {

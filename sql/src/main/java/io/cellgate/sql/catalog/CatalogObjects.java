@@ -4,9 +4,7 @@ import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.shard.KeyRange;
-import io.cellgate.sql.schema.IndexDefinition;
 import java.util.HexFormat;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -60,32 +58,23 @@ final class CatalogObjects {
         CatalogKeys.startObjectKey(CatalogKeys.NEXT_TABLE_ID).toByteArray(),
         CatalogKeys.encodeNumber(nextTableId));
     databases.forEach((name, database) ->
-        putEntry(
-            entries,
-            CatalogKeys.startObjectKey(CatalogKeys.DATABASE).writeString(name),
-            database::writeTo));
+        entries.put(
+            CatalogKeys.startObjectKey(CatalogKeys.DATABASE).writeString(name).toByteArray(),
+            encodeValue(database::writeTo)));
     accounts.forEach((user, account) ->
-        putEntry(
-            entries,
-            CatalogKeys.startObjectKey(CatalogKeys.ACCOUNT).writeString(user),
-            account::writeTo));
+        entries.put(
+            CatalogKeys.startObjectKey(CatalogKeys.ACCOUNT).writeString(user).toByteArray(),
+            encodeValue(account::writeTo)));
     tables.forEach((id, table) -> {
-      putEntry(
-          entries, CatalogKeys.startObjectKey(CatalogKeys.TABLE).writeLong(id), table::writeTo);
+      entries.put(CatalogKeys.getTableKey(id), encodeValue(table::writeTo));
       entries.put(CatalogKeys.getVersionKey(id), CatalogKeys.encodeNumber(table.version()));
-      for (IndexDefinition index : table.definition().indexes()) {
-        if (!index.readable()) {
-          entries.put(CatalogKeys.getBuildKey(id, index.id()), CatalogKeys.BUILD_MARKER);
-        }
-      }
     });
     return entries;
   }
 
-  private static void putEntry(
-      Map<byte[], byte[]> entries, ByteWriter key, Consumer<ByteWriter> writeValue) {
+  private static byte[] encodeValue(Consumer<ByteWriter> writeValue) {
     ByteWriter value = CatalogKeys.startValue();
     writeValue.accept(value);
-    entries.put(key.toByteArray(), value.toByteArray());
+    return value.toByteArray();
   }
 }

@@ -12,6 +12,7 @@ import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.ShardSession;
 import io.cellgate.core.shard.ShardView;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the catalog from one shard, unless it is no newer than a known one. */
@@ -20,19 +21,42 @@ public final class CatalogReader {
 
   private final ShardSession session;
   private final Catalog known;
-  private final Callback<Catalog> callback;
+  private final Callback<Result> callback;
   private final ShardRequest request;
   private final CatalogObjects objects = new CatalogObjects();
 
+  /**
+   * @param newest the shard's catalog, or the known one if that is no older
+   * @param hasLostChanges whether the shard lacks changes of the known catalog that it once had
+   */
+  record Result(Catalog newest, boolean hasLostChanges) {}
+
   private CatalogReader(
-      ShardSession session, int shard, boolean lock, Catalog known, Callback<Catalog> callback) {
+      ShardSession session, int shard, boolean lock, Catalog known, Callback<Result> callback) {
     this.session = session;
     this.known = known;
     this.callback = callback;
-    this.request =
-        CatalogPrograms.Kind.READ.createRequest(
-            shard,
-            new ByteWriter().writeBoolean(lock).writeVarLong(known.getGeneration()).toByteArray());
+    this.request = createRequest(shard, lock, known.getGeneration());
+  }
+
+  /** Reads only the generation of each of {@code shardCount} shards. */
+  static void readGenerations(ShardSession session, int shardCount, Callback<List<Long>> callback) {
+    session.execute(
+        IntStream.range(0, shardCount)
+            .mapToObj(shard -> createRequest(shard, false, Long.MAX_VALUE))
+            .toList(),
+        Callback.of(
+            pages ->
+                callback.onSuccess(
+                    pages.stream()
+                        .map(page -> new ByteReader(page.output()).readVarLong())
+                        .toList()),
+            callback::onFailure));
+  }
+
+  private static ShardRequest createRequest(int shard, boolean lock, long knownGeneration) {
+    return CatalogPrograms.Kind.READ.createRequest(
+        shard, new ByteWriter().writeBoolean(lock).writeVarLong(knownGeneration).toByteArray());
   }
 
   /** Reads the whole catalog as {@code session} sees it. */
@@ -43,12 +67,17 @@ public final class CatalogReader {
   /** Like the above, but costs one point read if {@code known}, which is no newer, is equal. */
   public static void readCatalog(
       ShardSession session, int shard, Catalog known, Callback<Catalog> callback) {
-    readCatalog(session, shard, false, known, callback);
+    readStoredCatalog(
+        session,
+        shard,
+        false,
+        known,
+        Callback.of(stored -> callback.onSuccess(stored.newest()), callback::onFailure));
   }
 
   /** If {@code lock} is set, no other DDL commits until {@code session} ends. */
-  static void readCatalog(
-      ShardSession session, int shard, boolean lock, Catalog known, Callback<Catalog> callback) {
+  static void readStoredCatalog(
+      ShardSession session, int shard, boolean lock, Catalog known, Callback<Result> callback) {
     CatalogReader reader = new CatalogReader(session, shard, lock, known, callback);
     reader.requestPage(reader.request);
   }
@@ -73,11 +102,12 @@ public final class CatalogReader {
     byte[] continuation = page.continuation();
     if (continuation != null) {
       requestPage(request.withContinuation(continuation));
-    } else {
+    } else if (generation > known.getGeneration()) {
       callback.onSuccess(
-          generation > known.getGeneration()
-              ? new Catalog(generation, session.getPosition(), objects)
-              : known);
+          new Result(new Catalog(generation, session.getPosition(), objects), false));
+    } else {
+      boolean includesKnown = session.getPosition() >= known.getPosition();
+      callback.onSuccess(new Result(known, includesKnown && generation < known.getGeneration()));
     }
   }
 

@@ -2,7 +2,9 @@ package io.cellgate.sql.catalog;
 
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.TableDefinition;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A table's definition and the state that only DDL needs.
@@ -15,6 +17,13 @@ record CatalogTable(
     TableDefinition definition, long version, int nextIndexId, long autoIncrementStart) {
   TableGuard getGuard() {
     return new TableGuard(definition.id(), version);
+  }
+
+  @Nullable IndexDefinition findIndex(int indexId) {
+    return definition.indexes().stream()
+        .filter(index -> index.id() == indexId)
+        .findFirst()
+        .orElse(null);
   }
 
   void writeTo(ByteWriter writer) {

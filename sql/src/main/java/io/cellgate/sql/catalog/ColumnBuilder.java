@@ -21,12 +21,14 @@ import io.cellgate.sql.type.TypeKind;
 import io.cellgate.sql.type.TypeNames;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoField;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A column definition while it is validated or changed. */
 final class ColumnBuilder {
+  private static final int NANOSECOND_DIGITS = 9;
   private static final Scope CONSTANT_SCOPE =
       new Scope() {
         @Override
@@ -145,7 +147,7 @@ final class ColumnBuilder {
     Object value =
         switch (defaultKind) {
           case VALUE -> defaultValue;
-          case CURRENT_TIMESTAMP -> LocalDateTime.now(ZoneOffset.UTC).withNano(0);
+          case CURRENT_TIMESTAMP -> getCurrentTimestamp();
           case NONE -> nullable ? null : getImplicitDefault();
         };
     absentValue = defaultKind == DefaultKind.VALUE ? value : build().convertValue(value);
@@ -198,6 +200,13 @@ final class ColumnBuilder {
             ? type.length() == previous.length()
             : type.length() >= previous.length())
         && Collections.indexOfSubList(type.enumValues(), previous.enumValues()) == 0;
+  }
+
+  /** Truncates to the column's precision, as NOW() does. */
+  private LocalDateTime getCurrentTimestamp() {
+    LocalDateTime now = LocalDateTime.now(ZoneOffset.UTC);
+    return now.minusNanos(
+        now.get(ChronoField.NANO_OF_SECOND) % Math.powExact(10, NANOSECOND_DIGITS - type.scale()));
   }
 
   private Object getImplicitDefault() {

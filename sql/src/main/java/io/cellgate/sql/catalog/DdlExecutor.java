@@ -8,17 +8,24 @@ import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.core.shard.Transaction;
 import io.cellgate.sql.ast.DdlStatement;
+import io.cellgate.sql.schema.IndexDefinition;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs DDL. Each change is one transaction over all shards, and a lock on shard 0 serializes them.
  * A new index takes two, around its backfill; between them it is maintained but not read.
  */
 public final class DdlExecutor {
-  private static final int LOCK_SHARD = 0;
+  static final int LOCK_SHARD = 0;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(DdlExecutor.class);
   private static final List<ClusterError> RETRYABLE_ERRORS = List.of(ClusterError.CONFLICT);
 
   /** Completing or dropping a new index is idempotent, and is worth waiting for a failover. */
@@ -51,26 +58,107 @@ public final class DdlExecutor {
       String currentUser,
       Callback<Long> callback) {
     DdlOperation operation = new DdlOperation(cluster, loop);
-    changeCatalog(
-        operation,
-        RETRYABLE_ERRORS,
-        editor ->
-            new StatementEditor(editor, currentDatabase, currentUser).applyStatement(statement),
-        Callback.of(
-            commit ->
-                commit
-                    .result()
-                    .ifPresentOrElse(
-                        build -> buildIndexes(operation, build, commit.position(), callback),
-                        () -> callback.onSuccess(commit.position())),
-            callback::onFailure));
+    Consumer<Commit<Optional<IndexBuild>>> onCommit =
+        commit ->
+            commit
+                .result()
+                .ifPresentOrElse(
+                    build ->
+                        buildIndexes(
+                            operation,
+                            build,
+                            commit.position(),
+                            explainFailure(statement, callback)),
+                    () -> callback.onSuccess(commit.position()));
+    Consumer<Consumer<DatabaseException>> applyStatement =
+        onFailure ->
+            changeCatalog(
+                operation,
+                RETRYABLE_ERRORS,
+                editor ->
+                    new StatementEditor(editor, currentDatabase, currentUser)
+                        .applyStatement(statement),
+                Callback.of(onCommit, onFailure));
+    applyStatement.accept(error -> {
+      if (error.hasCode(ClusterError.SCHEMA_CHANGED)) {
+        repairCatalog(
+            Callback.of(_ -> applyStatement.accept(callback::onFailure), callback::onFailure));
+      } else {
+        callback.onFailure(error);
+      }
+    });
     return operation::cancel;
+  }
+
+  /**
+   * Gives all shards and the cache one catalog again, if a forced recovery has made them differ,
+   * and returns it. Indexes whose entries were lost are then built again in the background.
+   */
+  public void repairCatalog(Callback<Catalog> callback) {
+    Consumer<CatalogRepair.Result> onRepaired =
+        result -> {
+          Catalog catalog = cache.publishCatalog(result.catalog());
+          result.builds().forEach(build -> rebuildIndexes(build, catalog.getPosition()));
+          callback.onSuccess(catalog);
+        };
+    new DdlOperation(cluster, loop)
+        .<CatalogRepair.Result>runTransaction(
+            cache.getCatalog().getPosition(),
+            Sessions.LOCK_WAIT_TIMEOUT_NANOS,
+            RETRYABLE_ERRORS,
+            (transaction, attempt) ->
+                new CatalogRepair(transaction, cluster.getShardCount(), cache.getCatalog(), attempt)
+                    .start(),
+            Callback.of(onRepaired, callback::onFailure));
+  }
+
+  /** An index that fails stays unreadable, so that SHOW INDEX tells the operator about it. */
+  private void rebuildIndexes(IndexBuild build, long position) {
+    List<String> names = build.indexes().stream().map(IndexDefinition::name).toList();
+    completeIndexes(
+        new DdlOperation(cluster, loop),
+        build,
+        position,
+        Callback.of(
+            _ -> LOGGER.info("Rebuilt indexes {} of table id {}", names, build.tableId()),
+            error ->
+                LOGGER.error(
+                    "Cannot rebuild indexes {} of table id {}; create them again: {}",
+                    names,
+                    build.tableId(),
+                    error.getMessage())));
+  }
+
+  /** Unlike in MySQL, a failed build does not undo the other clauses, so its error must say so. */
+  private static Callback<Long> explainFailure(DdlStatement statement, Callback<Long> callback) {
+    if (statement instanceof DdlStatement.AlterTable alter
+        && !alter.alterations().stream().allMatch(DdlStatement.AddKey.class::isInstance)) {
+      return Callback.of(
+          callback::onSuccess,
+          error ->
+              callback.onFailure(
+                  (error.hasCode(ClusterError.INTERRUPTED)
+                          ? ClusterError.INTERRUPTED
+                          : ClusterError.OUTCOME_UNKNOWN)
+                      .toException(
+                          "ALTER TABLE was applied except for its new indexes, whose build failed with error %d: %s"
+                              .formatted(error.getCode(), error.getMessage()))));
+    }
+    return callback;
   }
 
   private void buildIndexes(
       DdlOperation operation, IndexBuild build, long position, Callback<Long> callback) {
-    Consumer<DatabaseException> abort =
-        error -> dropIndexes(build, () -> callback.onFailure(error));
+    completeIndexes(
+        operation,
+        build,
+        position,
+        Callback.of(
+            callback::onSuccess, error -> dropIndexes(build, () -> callback.onFailure(error))));
+  }
+
+  private void completeIndexes(
+      DdlOperation operation, IndexBuild build, long position, Callback<Long> callback) {
     Consumer<Long> complete =
         backfillPosition ->
             changeCatalog(
@@ -78,8 +166,9 @@ public final class DdlExecutor {
                 TRANSIENT_ERRORS,
                 backfillPosition,
                 editor -> editor.completeBuild(build),
-                Callback.of(commit -> callback.onSuccess(commit.position()), abort));
-    new IndexBackfill(operation, build, position, Callback.of(complete, abort)).start();
+                Callback.of(commit -> callback.onSuccess(commit.position()), callback::onFailure));
+    new IndexBackfill(operation, build, position, Callback.of(complete, callback::onFailure))
+        .start();
   }
 
   /** If this fails too, the indexes stay unreadable until a later statement replaces them. */
@@ -110,23 +199,28 @@ public final class DdlExecutor {
         Sessions.LOCK_WAIT_TIMEOUT_NANOS,
         retryableErrors,
         (transaction, attempt) ->
-            CatalogReader.readCatalog(
+            CatalogReader.readStoredCatalog(
                 transaction,
                 LOCK_SHARD,
                 true,
                 cache.getCatalog(),
                 Callback.of(
-                    locked -> commitEdit(transaction, locked, edit, attempt), attempt::onFailure)),
+                    stored -> commitEdit(transaction, stored, edit, attempt), attempt::onFailure)),
         callback);
   }
 
   private <T> void commitEdit(
       Transaction transaction,
-      Catalog locked,
+      CatalogReader.Result stored,
       Function<CatalogEditor, T> edit,
       Callback<Commit<T>> callback) {
+    if (stored.hasLostChanges()) {
+      callback.onFailure(CatalogRepair.createMismatchError());
+      return;
+    }
+    Catalog locked = stored.newest();
     cache.publishCatalog(locked);
-    CatalogEditor editor = new CatalogEditor(locked);
+    CatalogEditor editor = new CatalogEditor(locked, transaction.getPosition());
     T result;
     try {
       result = edit.apply(editor);
@@ -134,13 +228,13 @@ public final class DdlExecutor {
       callback.onFailure(error);
       return;
     }
-    CatalogChange change = new CatalogChange(locked, editor.getObjects());
+    CatalogChange change = new CatalogChange(locked, editor);
     if (change.isEmpty()) {
       callback.onSuccess(new Commit<>(result, locked.getPosition()));
       return;
     }
     transaction.executeAndCommit(
-        change.createRequests(cluster.getShardCount()),
+        change.createRequests(IntStream.range(0, cluster.getShardCount())),
         Callback.of(
             _ -> {
               cache.publishCatalog(

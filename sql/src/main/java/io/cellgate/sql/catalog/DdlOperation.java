@@ -12,9 +12,11 @@ import io.cellgate.core.shard.Transaction;
 import io.cellgate.core.shard.TransactionOptions;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The transactions of one DDL statement: it retries them, and closes them on cancellation. */
 final class DdlOperation {
@@ -67,6 +69,9 @@ final class DdlOperation {
     private final BiConsumer<Transaction, Callback<T>> body;
     private final Callback<T> callback;
 
+    /** Set once an attempt may have committed. The error of a later attempt must not deny that. */
+    private @Nullable DatabaseException unknownOutcome;
+
     Attempts(
         Supplier<Transaction> beginTransaction,
         List<ClusterError> retryableErrors,
@@ -80,7 +85,7 @@ final class DdlOperation {
 
     void start() {
       if (cancelled) {
-        callback.onFailure(ClusterError.INTERRUPTED.toException("Query execution was interrupted"));
+        fail(ClusterError.INTERRUPTED.toException("Query execution was interrupted"));
         return;
       }
       Transaction transaction = beginTransaction.get();
@@ -100,10 +105,19 @@ final class DdlOperation {
                   })));
     }
 
+    private void fail(DatabaseException error) {
+      callback.onFailure(Objects.requireNonNullElse(unknownOutcome, error));
+    }
+
     private void retryOrFail(DatabaseException error) {
-      if (retryableErrors.stream().anyMatch(error::hasCode)
-          && loop.nanoTime() - deadlineNanos < 0) {
+      if (error.hasCode(ClusterError.OUTCOME_UNKNOWN)) {
+        unknownOutcome = error;
+      }
+      boolean isRetryable = retryableErrors.stream().anyMatch(error::hasCode);
+      if (isRetryable && loop.nanoTime() - deadlineNanos < 0) {
         loop.schedule(loop.getRandom().nextLong(RETRY_DELAY_NANOS), this::start);
+      } else if (isRetryable || cancelled) {
+        fail(error);
       } else {
         callback.onFailure(error);
       }

@@ -11,6 +11,7 @@ import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.Keys;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,10 +29,14 @@ final class IndexBackfill {
   private static final long BATCH_LOCK_WAIT_TIMEOUT_NANOS = MILLISECONDS.toNanos(10);
 
   private static final int SPLIT_FACTOR = 16;
-  private static final List<ClusterError> BATCH_TRANSIENT_ERRORS =
-      DdlExecutor.TRANSIENT_ERRORS.stream()
-          .filter(error -> error != ClusterError.LOCK_WAIT_TIMEOUT)
+
+  /** A transaction that meets an ALTER TABLE runs again, with the new definition. */
+  private static final List<ClusterError> TRANSIENT_ERRORS =
+      Stream.concat(DdlExecutor.TRANSIENT_ERRORS.stream(), Stream.of(ClusterError.SCHEMA_CHANGED))
           .toList();
+
+  private static final List<ClusterError> BATCH_TRANSIENT_ERRORS =
+      TRANSIENT_ERRORS.stream().filter(error -> error != ClusterError.LOCK_WAIT_TIMEOUT).toList();
 
   private final DdlOperation operation;
   private final IndexBuild build;
@@ -52,7 +57,7 @@ final class IndexBackfill {
 
   void start() {
     runningShardCount = operation.getShardCount();
-    byte[] firstKey = Keys.getIndexPrefix(build.table().id(), IndexDefinition.PRIMARY_ID);
+    byte[] firstKey = Keys.getIndexPrefix(build.tableId(), IndexDefinition.PRIMARY_ID);
     for (int shard = 0; shard < operation.getShardCount(); shard++) {
       new Round(shard).start(List.of(), firstKey);
     }
@@ -96,7 +101,7 @@ final class IndexBackfill {
       operation.<byte[]>runTransaction(
           startPosition,
           onLocked == null ? Sessions.LOCK_WAIT_TIMEOUT_NANOS : BATCH_LOCK_WAIT_TIMEOUT_NANOS,
-          onLocked == null ? DdlExecutor.TRANSIENT_ERRORS : BATCH_TRANSIENT_ERRORS,
+          onLocked == null ? TRANSIENT_ERRORS : BATCH_TRANSIENT_ERRORS,
           (transaction, attempt) ->
               Sessions.executeAndCommit(
                   transaction,
@@ -116,10 +121,7 @@ final class IndexBackfill {
                 if (onLocked != null && error.hasCode(ClusterError.LOCK_WAIT_TIMEOUT)) {
                   onLocked.run();
                 } else if (failure == null) {
-                  failure =
-                      error.hasCode(ClusterError.SCHEMA_CHANGED)
-                          ? CatalogEditor.createDroppedBuildError(build)
-                          : error;
+                  failure = error;
                   operation.cancel();
                 }
                 finishStep();

@@ -1,12 +1,8 @@
 package io.cellgate.sql.catalog;
 
-import static java.util.Objects.requireNonNull;
-
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.ast.TableName;
-import io.cellgate.sql.schema.IndexDefinition;
-import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Collation;
 import java.util.ArrayList;
 import java.util.List;
@@ -126,13 +122,9 @@ final class StatementEditor {
 
   private void renameTable(DdlStatement.Rename rename) {
     TableBuilder builder = new TableBuilder(getTable(rename.source()));
-    renameTable(builder, rename.target());
+    checkUnusedName(rename.target());
+    builder.rename(resolveDatabase(rename.target().database()), rename.target().name());
     editor.putTable(builder);
-  }
-
-  private void renameTable(TableBuilder builder, TableName target) {
-    checkUnusedName(target);
-    builder.rename(resolveDatabase(target.database()), target.name());
   }
 
   private Optional<IndexBuild> alterTable(DdlStatement.AlterTable alter) {
@@ -141,7 +133,9 @@ final class StatementEditor {
     }
     CatalogTable table = getTable(alter.table());
     TableBuilder builder = new TableBuilder(table);
-    // As in MySQL, a key can name a column that a later clause adds, or a key that one drops.
+    // As in MySQL, the order of the clauses is irrelevant: options apply to every column that the
+    // statement defines, and a key can name a column that a later clause adds.
+    builder.setOptions(mergeOptions(alter.alterations()));
     List<DdlStatement.AddKey> addedKeys = new ArrayList<>();
     for (DdlStatement.Alteration alteration : alter.alterations()) {
       switch (alteration) {
@@ -153,11 +147,17 @@ final class StatementEditor {
         case DdlStatement.SetColumnDefault set ->
             builder.setColumnDefault(set.name(), set.defaultValue());
         case DdlStatement.AddKey add -> addedKeys.add(add);
-        case DdlStatement.DropKey drop -> builder.dropKey(drop.name(), drop.ifExists());
-        case DdlStatement.RenameTo rename -> renameTable(builder, rename.target());
-        case DdlStatement.SetOptions set -> builder.setOptions(set.options());
+        case DdlStatement.DropKey drop -> builder.dropKey(drop);
+        case DdlStatement.RenameTo(TableName target) -> {
+          if (!table.equals(findTable(target))) {
+            checkUnusedName(target);
+          }
+          builder.rename(resolveDatabase(target.database()), target.name());
+        }
+        case DdlStatement.SetOptions _ -> {}
       }
     }
+
     // The other clauses commit before the backfill, so a duplicate could not undo them.
     if (addedKeys.size() < alter.alterations().size()
         && addedKeys.stream().anyMatch(add -> add.key().kind() == DdlStatement.KeyKind.UNIQUE)) {
@@ -166,11 +166,23 @@ final class StatementEditor {
     }
     addedKeys.forEach(add -> builder.addKey(add.key(), add.ifNotExists()));
     editor.putTable(builder);
-    TableDefinition altered =
-        requireNonNull(objects.tables.get(table.definition().id())).definition();
-    List<IndexDefinition> added =
-        altered.indexes().stream().filter(index -> index.id() >= table.nextIndexId()).toList();
-    return added.isEmpty() ? Optional.empty() : Optional.of(new IndexBuild(altered, added));
+    return editor.findBuild(table);
+  }
+
+  /** Returns the last value that {@code alterations} give for each option. */
+  private static DdlStatement.Options mergeOptions(List<DdlStatement.Alteration> alterations) {
+    DdlStatement.Options merged = new DdlStatement.Options(null, null, null, null);
+    for (DdlStatement.Alteration alteration : alterations) {
+      if (alteration instanceof DdlStatement.SetOptions(DdlStatement.Options options)) {
+        merged =
+            new DdlStatement.Options(
+                options.characterSet() == null ? merged.characterSet() : options.characterSet(),
+                options.collation() == null ? merged.collation() : options.collation(),
+                options.autoIncrement() == null ? merged.autoIncrement() : options.autoIncrement(),
+                options.comment() == null ? merged.comment() : options.comment());
+      }
+    }
+    return merged;
   }
 
   private @Nullable CatalogTable findTable(TableName name) {

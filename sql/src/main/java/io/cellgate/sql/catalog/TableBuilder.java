@@ -13,8 +13,11 @@ import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Collation;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +27,10 @@ final class TableBuilder {
   private final @Nullable CatalogTable original;
   private final List<ColumnDefinition> columns = new ArrayList<>();
   private final List<IndexDefinition> indexes = new ArrayList<>();
+
+  /** The columns of the original table that a clause of this alteration has changed. */
+  private final Set<Integer> changedColumns = new HashSet<>();
+
   private String database;
   private String name;
   private Collation collation;
@@ -31,6 +38,7 @@ final class TableBuilder {
   private int shardKeyColumn;
   private int nextIndexId = IndexDefinition.PRIMARY_ID + 1;
   private long autoIncrementStart = 1;
+  private boolean hasDroppedKey;
 
   /** Starts an alteration of {@code table}. */
   TableBuilder(CatalogTable table) {
@@ -89,6 +97,8 @@ final class TableBuilder {
     secondaryKeys.remove(primaryKey);
     secondaryKeys.forEach(key -> builder.addKey(key, false));
     builder.markReadable(_ -> true);
+    builder.indexes.sort(Comparator.comparingInt(builder::getIndexRank));
+    TableRules.checkAutoIncrement(builder.createDefinition());
     String shardColumn =
         Objects.requireNonNullElse(create.shardColumn(), primaryKey.columns().getFirst());
     builder.shardKeyColumn = builder.findColumn(shardColumn);
@@ -116,14 +126,15 @@ final class TableBuilder {
       return;
     }
     String afterColumn = add.afterColumn();
-    if (afterColumn != null && getColumnIndex(afterColumn) != columns.size() - 1) {
+    if (afterColumn != null
+        && getColumnIndex(createDefinition(), afterColumn) != columns.size() - 1) {
       throw SqlError.unsupported("adding a column before existing columns");
     }
     appendColumn(new ColumnBuilder(add.column(), collation, false).fillExistingRows());
   }
 
   void changeColumn(String columnName, ColumnSpec spec) {
-    int column = getColumnIndex(columnName);
+    int column = claimOriginalColumn(columnName);
     boolean inPrimaryKey = indexes.getFirst().columns().contains(column);
     columns.set(
         column,
@@ -133,12 +144,12 @@ final class TableBuilder {
   }
 
   void renameColumn(String columnName, String newName) {
-    int column = getColumnIndex(columnName);
+    int column = claimOriginalColumn(columnName);
     columns.set(column, new ColumnBuilder(columns.get(column)).setName(newName).build());
   }
 
   void setColumnDefault(String columnName, @Nullable Expression defaultValue) {
-    int column = getColumnIndex(columnName);
+    int column = claimOriginalColumn(columnName);
     columns.set(column, new ColumnBuilder(columns.get(column)).setDefault(defaultValue).build());
   }
 
@@ -172,15 +183,30 @@ final class TableBuilder {
     TableRules.checkIndexCount(indexes.size());
   }
 
-  void dropKey(String indexName, boolean ifExists) {
-    IndexDefinition index = findIndex(indexName);
+  void dropKey(DdlStatement.DropKey drop) {
+    IndexDefinition index = findIndex(drop.name());
     if (index != null && index.isPrimary()) {
       throw SqlError.unsupported("dropping the primary key");
     }
-    if (!indexes.remove(index) && !ifExists) {
-      throw SqlError.DROP_UNKNOWN_KEY.toException(
-          "Can't DROP '" + indexName + "'; check that the key exists");
+    if (index != null && (index.unique() || !drop.isConstraint())) {
+      indexes.remove(index);
+      hasDroppedKey |= index.readable();
+    } else if (!drop.ifExists()) {
+      throw drop.isConstraint()
+          ? SqlError.UNKNOWN_CONSTRAINT.toException(
+              "Constraint '" + drop.name() + "' does not exist.")
+          : SqlError.DROP_UNKNOWN_KEY.toException(
+              "Can't DROP '" + drop.name() + "'; check that the key exists");
     }
+  }
+
+  /** Gives the selected indexes new ids, and so no entries, and makes them write-only. */
+  void resetIndexes(Predicate<IndexDefinition> selector) {
+    indexes.replaceAll(index ->
+        selector.test(index)
+            ? new IndexDefinition(
+                nextIndexId++, index.name(), index.columns(), index.unique(), false)
+            : index);
   }
 
   void markReadable(Predicate<IndexDefinition> selector) {
@@ -198,6 +224,11 @@ final class TableBuilder {
   CatalogTable build(long version) {
     TableDefinition definition = createDefinition();
     TableRules.checkTable(definition);
+    if (hasDroppedKey) {
+      // Another statement's build can still fail, so its index is no substitute.
+      TableRules.checkAutoIncrement(
+          createDefinition(indexes.stream().filter(index -> !isUnfinished(index)).toList()));
+    }
     boolean unchanged =
         original != null
             && original.definition().equals(definition)
@@ -222,8 +253,20 @@ final class TableBuilder {
   }
 
   private TableDefinition createDefinition() {
+    return createDefinition(indexes);
+  }
+
+  private TableDefinition createDefinition(List<IndexDefinition> selectedIndexes) {
     return new TableDefinition(
-        id, database, name, columns, indexes, shardKeyColumn, collation, comment);
+        id, database, name, columns, selectedIndexes, shardKeyColumn, collation, comment);
+  }
+
+  /** MySQL's order of keys. It decides which duplicate an INSERT reports or updates. */
+  private int getIndexRank(IndexDefinition index) {
+    if (!index.unique()) {
+      return 2;
+    }
+    return index.columns().stream().anyMatch(column -> columns.get(column).nullable()) ? 1 : 0;
   }
 
   private void appendColumn(ColumnBuilder column) {
@@ -277,9 +320,23 @@ final class TableBuilder {
     return createDefinition().findColumn(columnName);
   }
 
-  private int getColumnIndex(String columnName) {
-    int column = findColumn(columnName);
-    if (column < RowIdColumn.getFirstVisibleColumn(createDefinition())) {
+  /**
+   * As in MySQL, a clause names a column as it was before the statement, so names can be swapped.
+   */
+  private int claimOriginalColumn(String columnName) {
+    int column = getColumnIndex(requireNonNull(original).definition(), columnName);
+    if (!changedColumns.add(column)) {
+      throw SqlError.UNKNOWN_COLUMN.toException(
+          "Unknown column '%s' in '%s'; an earlier clause has changed it"
+              .formatted(columnName, name));
+    }
+    return column;
+  }
+
+  private int getColumnIndex(TableDefinition table, String columnName) {
+    int column = table.findColumn(columnName);
+    if (column < RowIdColumn.getFirstVisibleColumn(table)) {
+
       throw SqlError.UNKNOWN_COLUMN.toException(
           "Unknown column '" + columnName + "' in '" + name + "'");
     }

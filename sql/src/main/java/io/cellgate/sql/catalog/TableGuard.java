@@ -23,6 +23,10 @@ public final class TableGuard {
     view.requireValue(key, value);
   }
 
+  public boolean isSameVersion(TableGuard other) {
+    return tableId == other.tableId && version == other.version;
+  }
+
   public void writeTo(ByteWriter writer) {
     writer.writeVarLong(tableId).writeVarLong(version);
   }

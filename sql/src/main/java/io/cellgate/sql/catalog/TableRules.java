@@ -33,7 +33,6 @@ final class TableRules {
       }
     }
     table.indexes().forEach(index -> checkIndex(table, index));
-    checkAutoIncrement(table);
     ByteWriter encoded = new ByteWriter();
     table.writeTo(encoded);
     if (encoded.getSize() > MAX_DEFINITION_BYTES) {
@@ -92,7 +91,7 @@ final class TableRules {
   }
 
   /** Unlike InnoDB's, the column need not come first in its key: the shard key often does. */
-  private static void checkAutoIncrement(TableDefinition table) {
+  static void checkAutoIncrement(TableDefinition table) {
     List<Integer> columns =
         IntStream.range(0, table.columns().size())
             .filter(column -> table.columns().get(column).autoIncrement())

@@ -34,6 +34,12 @@ public interface Execution {
   void resume();
 
   /**
+   * Returns whether it has sent a program to a shard, which checks the table versions first.
+   * Otherwise its rows, result or error rest on the router's catalog alone, and it wrote nothing.
+   */
+  boolean hasSentRequests();
+
+  /**
    * Fails with {@code error} once the batch in flight, if any, has returned; closing the session
    * interrupts that batch. If the batch commits, the statement succeeds all the same.
    */

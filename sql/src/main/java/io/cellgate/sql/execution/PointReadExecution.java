@@ -67,6 +67,11 @@ final class PointReadExecution implements Execution, Callback<List<Page>>, Acces
   }
 
   @Override
+  public boolean hasSentRequests() {
+    return request != null;
+  }
+
+  @Override
   public void cancel(DatabaseException error) {
     cancellation = error;
     if (!started) {

@@ -29,6 +29,7 @@ abstract class StepwiseExecution implements Execution {
   private @Nullable StatementResult result;
   private @Nullable DatabaseException failure;
   private @Nullable DatabaseException cancellation;
+  private boolean hasSentRequests;
   private boolean committed;
   private boolean running;
   private boolean waiting;
@@ -67,6 +68,7 @@ abstract class StepwiseExecution implements Execution {
 
   /** {@code isLast} is whether only continuations of {@code requests} can follow them. */
   final void sendBatch(List<ShardRequest> requests, boolean isLast, Consumer<List<Page>> handler) {
+    hasSentRequests = true;
     if (!isLast || !context.commit()) {
       context.getSession().execute(requests, awaitResult(handler));
       return;
@@ -83,10 +85,16 @@ abstract class StepwiseExecution implements Execution {
 
   /** Completes with {@code statementResult} if the commit succeeds, and otherwise goes on. */
   final void tryCommitDirectly(List<ShardRequest> requests, StatementResult statementResult) {
+    hasSentRequests = true;
     context
         .getTransaction()
         .tryCommitDirectly(
             requests, awaitResult(succeeded -> result = succeeded ? statementResult : null));
+  }
+
+  @Override
+  public final boolean hasSentRequests() {
+    return hasSentRequests;
   }
 
   final boolean isCommitted() {

@@ -124,7 +124,7 @@ final class DdlParser {
       return new DdlStatement.DropDatabase(tokens.readIdentifier(), ifExists);
     }
     if (tokens.accept("INDEX")) {
-      Alteration dropKey = parseDropKey();
+      Alteration dropKey = parseDropKey(false);
       tokens.expect("ON");
       TableName table = tokens.readTableName();
       skipExecutionOptions();
@@ -137,9 +137,9 @@ final class DdlParser {
     return new DdlStatement.DropTables(tables, ifExists);
   }
 
-  private Alteration parseDropKey() {
+  private Alteration parseDropKey(boolean isConstraint) {
     boolean ifExists = acceptIfExists();
-    return new DdlStatement.DropKey(tokens.readIdentifier(), ifExists);
+    return new DdlStatement.DropKey(tokens.readIdentifier(), ifExists, isConstraint);
   }
 
   private DdlStatement parseAlter() {
@@ -169,10 +169,11 @@ final class DdlParser {
       }
     } else if (tokens.accept("DROP")) {
       tokens.refuse("FOREIGN", "foreign keys");
-      if (!tokens.acceptAny("INDEX", "KEY", "CONSTRAINT")) {
+      boolean isConstraint = tokens.accept("CONSTRAINT");
+      if (!isConstraint && !tokens.acceptAny("INDEX", "KEY")) {
         throw SqlError.unsupported("ALTER TABLE ... DROP of anything but a secondary index");
       }
-      alterations.add(parseDropKey());
+      alterations.add(parseDropKey(isConstraint));
     } else if (tokens.isAt("MODIFY") || tokens.isAt("CHANGE")) {
       boolean renamed = tokens.advance().equals("CHANGE");
       tokens.accept("COLUMN");

@@ -20,7 +20,7 @@ final class TableElementParser {
   private static final Set<String> IGNORED_OPTIONS =
       Keywords.split(
           """
-          ENGINE ROW_FORMAT KEY_BLOCK_SIZE AVG_ROW_LENGTH MAX_ROWS MIN_ROWS PACK_KEYS CHECKSUM
+          ROW_FORMAT KEY_BLOCK_SIZE AVG_ROW_LENGTH MAX_ROWS MIN_ROWS PACK_KEYS CHECKSUM
           DELAY_KEY_WRITE COMPRESSION STATS_PERSISTENT STATS_AUTO_RECALC STATS_SAMPLE_PAGES
           """);
 
@@ -159,6 +159,12 @@ final class TableElementParser {
         }
       } else if (hasDefault) {
         throw tokens.createError("CHARACTER SET or COLLATE");
+      } else if (acceptOption("ENGINE")) {
+        // Other engines differ in rollback, locking and AUTO_INCREMENT, or store no rows.
+        String engine = tokens.readLowerCaseName();
+        if (!engine.equals("innodb")) {
+          throw SqlError.unsupported("ENGINE = " + engine + "; every table behaves as InnoDB's do");
+        }
       } else if (acceptOption("AUTO_INCREMENT")) {
         autoIncrement = tokens.readInteger(Long.MAX_VALUE);
       } else if (acceptOption("COMMENT")) {
@@ -179,7 +185,8 @@ final class TableElementParser {
 
   private static boolean isOption(String keyword) {
     return IGNORED_OPTIONS.contains(keyword)
-        || Set.of("DEFAULT", "CHARACTER", "CHARSET", "COLLATE", "AUTO_INCREMENT", "COMMENT")
+        || Set.of(
+                "DEFAULT", "CHARACTER", "CHARSET", "COLLATE", "ENGINE", "AUTO_INCREMENT", "COMMENT")
             .contains(keyword);
   }
 

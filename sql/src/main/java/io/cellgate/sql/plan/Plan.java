@@ -1,6 +1,7 @@
 package io.cellgate.sql.plan;
 
 import io.cellgate.sql.expression.SessionValue;
+import io.cellgate.sql.program.GuardedTable;
 import java.util.List;
 
 /**
@@ -8,12 +9,14 @@ import java.util.List;
  *
  * @param columns empty unless the statement returns rows
  * @param cacheable false if the plan holds the value of a variable
+ * @param tables the stored tables that the statement names
  * @param sessionValues the values that follow the statement's own parameters
  */
 public record Plan(
     List<ResultColumn> columns,
     Access access,
     boolean cacheable,
+    List<GuardedTable> tables,
     List<SessionValue> sessionValues,
     Operation operation) {
   /** The kind of session that a plan runs on. */

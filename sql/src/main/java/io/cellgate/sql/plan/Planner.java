@@ -33,6 +33,7 @@ public final class Planner {
             EXPLAIN_COLUMNS,
             Plan.Access.ROUTER,
             plan.cacheable(),
+            plan.tables(),
             plan.sessionValues(),
             new Operation.Explain(plan));
       }

@@ -24,6 +24,7 @@ final class StatementBinder {
   private final PlanContext context;
   private final boolean strict;
   private final List<SessionValue> sessionValues = new ArrayList<>();
+  private final List<GuardedTable> tables = new ArrayList<>();
   private boolean cacheable = true;
 
   /** {@code strict} makes division by zero and malformed values errors, as they are in writes. */
@@ -34,7 +35,9 @@ final class StatementBinder {
 
   GuardedTable getTable(TableName name) {
     TableDefinition table = context.catalog().getTable(name, context.database());
-    return new GuardedTable(table, context.catalog().getGuard(table));
+    GuardedTable guarded = new GuardedTable(table, context.catalog().getGuard(table));
+    tables.add(guarded);
+    return guarded;
   }
 
   BoundExpression bind(Expression node, NameResolver resolver) {
@@ -51,7 +54,8 @@ final class StatementBinder {
   }
 
   Plan createPlan(List<ResultColumn> columns, Plan.Access access, Operation operation) {
-    return new Plan(columns, access, cacheable, List.copyOf(sessionValues), operation);
+    return new Plan(
+        columns, access, cacheable, List.copyOf(tables), List.copyOf(sessionValues), operation);
   }
 
   Binder createBinder(NameResolver resolver) {

@@ -6,6 +6,7 @@ import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.shard.ShardView;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.catalog.DuplicateKeyError;
+import io.cellgate.sql.catalog.UniqueViolations;
 import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.Keys;
 import io.cellgate.sql.schema.RowFormat;
@@ -17,7 +18,10 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Changes the rows of one table together with all its indexes, readable or not. */
+/**
+ * Changes the rows of one table together with all its indexes, readable or not. An index that is
+ * not readable yet never affects a write: a duplicate in it fails the build instead.
+ */
 final class TableWriter {
   private final TableDefinition table;
   private final ShardView view;
@@ -37,7 +41,10 @@ final class TableWriter {
   /** Locks the unique keys of {@code row} up to the first that another row has. */
   @Nullable Duplicate findDuplicate(Row row) {
     for (IndexDefinition index : table.indexes()) {
-      byte[] value = index.unique() ? view.getForUpdate(Keys.encodeKey(table, index, row)) : null;
+      byte[] value =
+          index.unique() && index.readable()
+              ? view.getForUpdate(Keys.encodeKey(table, index, row))
+              : null;
       if (value != null) {
         return new Duplicate(
             index, index.isPrimary() ? value : requireNonNull(view.getForUpdate(value)));
@@ -51,7 +58,7 @@ final class TableWriter {
     byte[] primaryKey = encodePrimaryKey(row);
     view.put(primaryKey, rowBytes);
     for (IndexDefinition index : getSecondaryIndexes()) {
-      view.put(Keys.encodeKey(table, index, row), primaryKey);
+      putEntry(index, Keys.encodeKey(table, index, row), primaryKey, row);
     }
   }
 
@@ -101,14 +108,22 @@ final class TableWriter {
       if (moves || !Arrays.equals(oldKey, newKey)) {
         deleteEntry(index, oldKey, oldPrimaryKey);
         requireUnusedKey(index, newKey, newRow);
-        view.put(newKey, newPrimaryKey);
+        putEntry(index, newKey, newPrimaryKey, newRow);
       }
     }
   }
 
   private void requireUnusedKey(IndexDefinition index, byte[] key, Row row) {
-    if (index.unique() && view.getForUpdate(key) != null) {
+    if (index.unique() && index.readable() && view.getForUpdate(key) != null) {
       throw createDuplicateError(index, row);
+    }
+  }
+
+  private void putEntry(IndexDefinition index, byte[] key, byte[] primaryKey, Row row) {
+    if (!index.readable() && index.unique() && view.getForUpdate(key) != null) {
+      UniqueViolations.recordViolation(view, table, index, row);
+    } else {
+      view.put(key, primaryKey);
     }
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.core.shard.Transaction;
 import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.catalog.DdlExecutor;
 import io.cellgate.sql.parser.Parser;
@@ -20,6 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Online index builds, interleaved with other statements one event at a time. */
@@ -96,6 +98,110 @@ class IndexBuildTest {
     database.assertStorageIsConsistent();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO t VALUES (0, -1, -1)",
+        "INSERT IGNORE INTO t VALUES (0, -1, -1)",
+        "REPLACE INTO t VALUES (0, -1, -1)",
+        "INSERT INTO t VALUES (0, -1, -1) ON DUPLICATE KEY UPDATE code = -2",
+        "UPDATE t SET code = -1 WHERE tenant = 0 AND id = 8"
+      })
+  void failsBuildInsteadOfWriteThatCreatesDuplicate(String write) {
+    startDdl("CREATE UNIQUE INDEX i ON t (tenant, code)");
+    database.loop.runUntil(() -> !getIndexStates().isEmpty());
+    database.run("UPDATE t SET code = -1 WHERE tenant = 0 AND id = 0");
+
+    assertThat(database.run(write)).containsExactly("affected 1, matched 1");
+    finishDdl();
+
+    assertThat(outcome.exceptionNow()).hasMessage("Duplicate entry '0--1' for key 't.i'");
+    assertThat(database.run("SELECT COUNT(*) FROM t WHERE code = -1")).containsExactly("2");
+    assertThat(getIndexStates()).isEmpty();
+  }
+
+  /** A duplicate of a row that the backfill has passed is seen only by its writer. */
+  @Test
+  void neverCompletesUniqueIndexOverDuplicateWrittenAtAnyStep() {
+    database.run("DELETE FROM t WHERE id > 20");
+    for (int stepCount = 0; ; stepCount++) {
+      CompletableFuture<Long> build =
+          database.startDdl(
+              (DdlStatement) Parser.parse("CREATE UNIQUE INDEX i ON t (tenant, code)").statement());
+      for (int step = 0; step < stepCount; step++) {
+        database.loop.runNextTask();
+      }
+      try {
+        runWithRetry("INSERT INTO t VALUES (0, -1, 0)");
+      } catch (DatabaseException e) {
+        assertThat(e.getCode()).isEqualTo(1062);
+        assertThat(getIndexStates()).containsExactly("i readable");
+        assertThat(stepCount).isGreaterThan(3);
+        return;
+      }
+      database.loop.runUntil(build::isDone);
+      assertThat(build.exceptionNow()).hasMessage("Duplicate entry '0-0' for key 't.i'");
+      database.run("DELETE FROM t WHERE id = -1");
+    }
+  }
+
+  @Test
+  void ignoresDuplicateThatIsRolledBack() {
+    startDdl("CREATE UNIQUE INDEX i ON t (tenant, code)");
+    database.loop.runUntil(() -> !getIndexStates().isEmpty());
+    Transaction transaction = database.beginTransaction();
+    database.run("INSERT INTO t VALUES (0, -1, -1), (0, -2, -1)", transaction);
+    transaction.close();
+    finishDdl();
+
+    assertThat(outcome).isCompleted();
+    database.assertStorageIsConsistent();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "ENUM('new', 'paid') | ENUM('new', 'paid', 'void') | 'void'",
+        "INT UNSIGNED        | BIGINT UNSIGNED             | 18446744073709551615",
+        "DECIMAL(4, 2)       | DECIMAL(40, 2)              | 12345678901234567890123456789.12",
+        "VARCHAR(2)          | VARCHAR(20)                 | 'a longer text'"
+      })
+  void indexesValuesOfTypeThatIsWidenedDuringBuild(String type, String widerType, String value) {
+    database.run("ALTER TABLE t ADD state " + type);
+    startDdl("CREATE INDEX i ON t (state)");
+    database.loop.runUntil(() -> !getIndexStates().isEmpty());
+    database.run("ALTER TABLE t MODIFY state " + widerType);
+    database.run("UPDATE t SET state = " + value + " WHERE id >= " + (ROW_COUNT - 8));
+    finishDdl();
+
+    assertThat(getIndexStates()).containsExactly("i readable");
+    database.assertStorageIsConsistent();
+  }
+
+  @Test
+  void keepsOnlyFinishedKeyOfAutoIncrementColumn() {
+    database.run("DROP TABLE t");
+    database.run("CREATE TABLE t (tenant INT PRIMARY KEY, id INT AUTO_INCREMENT, KEY old (id))");
+    database.run("INSERT INTO t (tenant) VALUES (1)");
+    startDdl("CREATE INDEX i ON t (id)");
+    database.loop.runUntil(() -> getIndexStates().size() == 2);
+
+    assertThatThrownBy(() -> database.run("DROP INDEX old ON t"))
+        .hasMessageContaining("must be part of a key");
+  }
+
+  @Test
+  void reportsThatOtherClausesOutliveFailedBuild() {
+    Cancellable statement = startDdl("ALTER TABLE t ADD extra INT, ADD INDEX i (extra)");
+    database.loop.runUntil(() -> !getIndexStates().isEmpty());
+    statement.cancel();
+    finishDdl();
+
+    assertThat(outcome.exceptionNow()).hasMessageContaining("applied except for its new indexes");
+  }
+
   @Test
   void dropsIndexAfterCancellation() {
     Cancellable statement = startDdl("CREATE INDEX i ON t (code)");
@@ -126,7 +232,9 @@ class IndexBuildTest {
     try {
       database.run(sql);
     } catch (DatabaseException e) {
-      assertThat(e.getCode()).isEqualTo(1412);
+      if (e.getCode() != 1412 && e.getCode() != 1213) {
+        throw e;
+      }
       runWithRetry(sql);
     }
   }

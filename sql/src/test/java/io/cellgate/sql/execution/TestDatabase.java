@@ -41,6 +41,7 @@ import io.cellgate.sql.type.SqlType;
 import java.time.Duration;
 import java.time.LocalDateTime;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -166,6 +167,7 @@ final class TestDatabase implements StatementEnvironment {
         }
         assertThat(
                 table.indexes().stream()
+                    .sorted(Comparator.comparingInt(IndexDefinition::id))
                     .flatMap(index -> formatEntries(selectIndex(entries, table, index))))
             .containsExactlyElementsOf(formatEntries(expected).toList());
       }

@@ -12,7 +12,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -67,6 +70,15 @@ public final class MemoryCluster implements Cluster {
   /** Returns the committed keys and values of {@code shard}. */
   public NavigableMap<byte[], byte[]> getEntries(int shard) {
     return shards.get(shard).copyEntries(position);
+  }
+
+  /** Makes {@code entries} the only ones of {@code shard}, as a forced recovery can. */
+  public void replaceEntries(int shard, NavigableMap<byte[], byte[]> entries) {
+    Set<byte[]> keys = new TreeSet<>(entries.navigableKeySet());
+    keys.addAll(getEntries(shard).keySet());
+    long writePosition = allocatePosition();
+    keys.forEach(
+        key -> shards.get(shard).write(key, Optional.ofNullable(entries.get(key)), writePosition));
   }
 
   @Override

@@ -1,0 +1,132 @@
+package io.cellgate.sql.catalog;
+
+import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.runtime.Callback;
+import io.cellgate.core.shard.ShardRequest;
+import io.cellgate.core.shard.Transaction;
+import io.cellgate.sql.schema.IndexDefinition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One transaction that gives every shard the newest catalog that any shard has. Catalogs differ
+ * only after a forced recovery has lost the end of a shard's log. DDL commits only on equal
+ * catalogs, so the older ones are all predecessors of the newest. The result has a new generation,
+ * which also replaces a catalog that only the routers' caches still have.
+ */
+final class CatalogRepair {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CatalogRepair.class);
+
+  /** {@code builds} are the indexes that lack entries on a shard, and are now write-only. */
+  record Result(Catalog catalog, List<IndexBuild> builds) {}
+
+  private final Transaction transaction;
+  private final int shardCount;
+  private final Catalog cached;
+  private final Callback<Result> callback;
+  private final NavigableMap<Long, Catalog> catalogsByGeneration = new TreeMap<>();
+
+  /** The snapshot of {@code transaction} includes {@code cached}. */
+  CatalogRepair(
+      Transaction transaction, int shardCount, Catalog cached, Callback<Result> callback) {
+    this.transaction = transaction;
+    this.shardCount = shardCount;
+    this.cached = cached;
+    this.callback = callback;
+  }
+
+  static DatabaseException createMismatchError() {
+    return ClusterError.SCHEMA_CHANGED.toException(
+        "A shard has lost a schema change in a forced recovery; retry the statement");
+  }
+
+  void start() {
+    CatalogReader.readStoredCatalog(
+        transaction,
+        DdlExecutor.LOCK_SHARD,
+        true,
+        cached,
+        continueWith(locked ->
+            CatalogReader.readGenerations(
+                transaction,
+                shardCount,
+                continueWith(generations -> compareGenerations(locked.newest(), generations)))));
+  }
+
+  private void compareGenerations(Catalog expected, List<Long> generations) {
+    if (generations.stream().allMatch(generation -> generation == expected.getGeneration())) {
+      callback.onSuccess(new Result(expected, List.of()));
+    } else {
+      readCatalogs(generations);
+    }
+  }
+
+  /** Reads each distinct catalog from the first shard that has it, and then commits. */
+  private void readCatalogs(List<Long> generations) {
+    for (int shard = 0; shard < shardCount; shard++) {
+      long generation = generations.get(shard);
+      if (!catalogsByGeneration.containsKey(generation)) {
+        CatalogReader.readCatalog(
+            transaction,
+            shard,
+            continueWith(catalog -> {
+              catalogsByGeneration.put(generation, catalog);
+              readCatalogs(generations);
+            }));
+        return;
+      }
+    }
+    commitNewestCatalog(generations);
+  }
+
+  private void commitNewestCatalog(List<Long> generations) {
+    Catalog newest = catalogsByGeneration.lastEntry().getValue();
+    CatalogEditor editor =
+        new CatalogEditor(newest, Math.max(cached.getGeneration() + 1, transaction.getPosition()));
+    List<IndexBuild> builds = new ArrayList<>();
+    for (CatalogTable table : List.copyOf(editor.getObjects().tables.values())) {
+      TableBuilder builder = new TableBuilder(table);
+      // A running build would not notice that its entries on a shard were lost.
+      builder.removeIndexes(index -> !index.readable());
+      builder.resetIndexes(index -> lacksEntries(table, index));
+      editor.putTable(builder);
+      editor.findBuild(table).ifPresent(builds::add);
+    }
+    List<ShardRequest> requests = new ArrayList<>();
+    catalogsByGeneration.forEach((generation, catalog) ->
+        requests.addAll(
+            new CatalogChange(catalog, editor)
+                .createRequests(
+                    IntStream.range(0, shardCount)
+                        .filter(shard -> generations.get(shard).equals(generation)))));
+    transaction.executeAndCommit(
+        requests,
+        continueWith(_ -> {
+          LOGGER.warn(
+              "Repaired the catalog after a forced recovery. The shards had generations {}, and this router {}",
+              generations,
+              cached.getGeneration());
+          Catalog repaired =
+              new Catalog(editor.getGeneration(), transaction.getPosition(), editor.getObjects());
+          callback.onSuccess(new Result(repaired, builds));
+        }));
+  }
+
+  /** A shard that lacks the table has none of its rows, and so needs no entries. */
+  private boolean lacksEntries(CatalogTable table, IndexDefinition index) {
+    return catalogsByGeneration.values().stream()
+        .map(catalog -> catalog.findTableById(table.definition().id()))
+        .anyMatch(older -> older != null && !index.equals(older.findIndex(index.id())));
+  }
+
+  private <T> Callback<T> continueWith(Consumer<T> step) {
+    return Callback.of(step, callback::onFailure);
+  }
+}

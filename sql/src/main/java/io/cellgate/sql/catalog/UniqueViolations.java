@@ -1,0 +1,43 @@
+package io.cellgate.sql.catalog;
+
+import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.shard.ShardView;
+import io.cellgate.sql.SqlError;
+import io.cellgate.sql.schema.IndexDefinition;
+import io.cellgate.sql.schema.Keys;
+import io.cellgate.sql.schema.TableDefinition;
+import io.cellgate.sql.type.Row;
+
+/**
+ * How a write that creates a duplicate fails the build of a unique index, instead of failing
+ * itself. It stores the error under one key per shard and index, in its own transaction. The
+ * transaction that completes the build locks that key, so it either sees the error, or commits
+ * first and thereby fails the writer's table guard.
+ */
+public final class UniqueViolations {
+  /** No index entry continues with this byte, and the key is discarded with the index. */
+  private static final int KEY_SUFFIX = 0xFF;
+
+  private UniqueViolations() {}
+
+  public static void recordViolation(
+      ShardView view, TableDefinition table, IndexDefinition index, Row row) {
+    String message = DuplicateKeyError.create(table, index, row).getMessage();
+    view.put(getKey(table, index), CatalogKeys.startValue().writeString(message).toByteArray());
+  }
+
+  /** Locks {@code key}, which came from {@link #getKey}, and throws error 1062 if it is present. */
+  static void requireNone(ShardView view, byte[] key) {
+    byte[] value = view.getForUpdate(key);
+    if (value != null) {
+      throw SqlError.DUPLICATE_KEY.toException(CatalogKeys.openValue(value).readString());
+    }
+  }
+
+  static byte[] getKey(TableDefinition table, IndexDefinition index) {
+    return new ByteWriter()
+        .writeRaw(Keys.getIndexPrefix(table.id(), index.id()))
+        .writeByte(KEY_SUFFIX)
+        .toByteArray();
+  }
+}

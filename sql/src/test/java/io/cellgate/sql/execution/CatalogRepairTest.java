@@ -1,0 +1,108 @@
+package io.cellgate.sql.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cellgate.core.runtime.Callback;
+import io.cellgate.sql.catalog.Catalog;
+import io.cellgate.sql.catalog.DdlExecutor;
+import io.cellgate.sql.program.PageLimits;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Shards that lose DDL, as in a forced recovery. */
+class CatalogRepairTest {
+  private static final int SHARD_COUNT = 3;
+
+  private final TestDatabase database = new TestDatabase(SHARD_COUNT, PageLimits.ON_REPLICAS);
+  private List<NavigableMap<byte[], byte[]>> savedEntries;
+
+  @BeforeEach
+  void createTable() {
+    database.run("CREATE TABLE t (id INT PRIMARY KEY, code INT)");
+    IntStream.range(0, 30)
+        .forEach(id -> database.run("INSERT INTO t VALUES (%d, 1)".formatted(id)));
+    savedEntries = IntStream.range(0, SHARD_COUNT).mapToObj(database.cluster::getEntries).toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void restoresLostChangesBeforeNextStatement(int shard) {
+    database.run("ALTER TABLE t ADD extra INT DEFAULT 2");
+    database.run("CREATE TABLE second (id INT PRIMARY KEY)");
+    revertShard(shard);
+
+    database.run("CREATE TABLE third (id INT PRIMARY KEY)");
+
+    assertThat(database.run("SELECT SUM(extra) FROM t")).containsExactly("60");
+    assertThat(database.run("SELECT COUNT(*) FROM second")).containsExactly("0");
+  }
+
+  @Test
+  void repeatsLostTruncate() {
+    database.run("TRUNCATE t");
+    revertShard(1);
+
+    repairCatalog();
+
+    assertThat(database.run("SELECT COUNT(*) FROM t")).containsExactly("0");
+    assertThat(database.cluster.getEntries(1)).hasSameSizeAs(database.cluster.getEntries(0));
+  }
+
+  @Test
+  void rebuildsIndexWhoseEntriesWereLost() {
+    database.run("CREATE INDEX by_code ON t (code)");
+    revertShard(1);
+
+    repairCatalog();
+    database.loop.runUntil(() ->
+        database.catalogCache.getCatalog().findTable("app", "t").indexes().getLast().readable());
+
+    assertThat(database.run("SELECT COUNT(*) FROM t FORCE INDEX (by_code) WHERE code = 1"))
+        .containsExactly("30");
+    database.assertStorageIsConsistent();
+  }
+
+  @Test
+  void replacesCachedCatalogThatEveryShardHasLost() {
+    database.run("CREATE TABLE lost (id INT PRIMARY KEY)");
+    IntStream.range(0, SHARD_COUNT).forEach(this::revertShard);
+
+    waitForCatalog(callback ->
+        database.catalogCache.refreshFromReplicas(database.cluster, database.loop, callback));
+
+    assertThatThrownBy(() -> database.run("SELECT * FROM lost"))
+        .hasMessageContaining("doesn't exist");
+    assertThat(database.run("SELECT COUNT(*) FROM t")).containsExactly("30");
+  }
+
+  @Test
+  void leavesEqualCatalogsUnchanged() {
+    Catalog before = database.catalogCache.getCatalog();
+
+    assertThat(repairCatalog()).isSameAs(before);
+  }
+
+  private void revertShard(int shard) {
+    database.cluster.replaceEntries(shard, savedEntries.get(shard));
+  }
+
+  private Catalog repairCatalog() {
+    return waitForCatalog(
+        new DdlExecutor(database.cluster, database.loop, database.catalogCache)::repairCatalog);
+  }
+
+  private Catalog waitForCatalog(Consumer<Callback<Catalog>> operation) {
+    CompletableFuture<Catalog> result = new CompletableFuture<>();
+    operation.accept(Callback.of(result::complete, result::completeExceptionally));
+    database.loop.runUntil(result::isDone);
+    return result.join();
+  }
+}
