@@ -45,11 +45,11 @@ public enum FieldType {
     this.code = code;
   }
 
-  int getCode() {
+  public int getCode() {
     return code;
   }
 
-  static FieldType getByCode(int code) {
+  public static FieldType getByCode(int code) {
     FieldType type = BY_CODE[code];
     if (type == null) {
       throw PayloadReader.createError("parameter type " + code + " is unknown");
@@ -58,7 +58,7 @@ public enum FieldType {
   }
 
   /** Returns the byte count of an integer of this type in the binary protocol, or else 0. */
-  int getIntegerLength() {
+  public int getIntegerLength() {
     return switch (this) {
       case TINY -> 1;
       case SHORT, YEAR -> 2;

@@ -1,0 +1,299 @@
+package io.cellgate.cli.harness;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellgate.mysql.ColumnDefinition;
+import io.cellgate.mysql.FieldType;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * A minimal client that reports what a server sent, which drivers reinterpret, and can send
+ * parameters of every wire type. It logs in as root on loopback. Packets are below 16 MiB.
+ */
+public final class ProtocolClient implements AutoCloseable {
+  /** LONG_PASSWORD, LONG_FLAG, PROTOCOL_41, TRANSACTIONS, SECURE_CONNECTION and PLUGIN_AUTH. */
+  private static final int CAPABILITIES = 1 | 1 << 2 | 1 << 9 | 1 << 13 | 1 << 15 | 1 << 19;
+
+  private static final int DEFAULT_COLLATION_ID = 255;
+  private static final int COM_QUERY = 0x03;
+  private static final int COM_STMT_PREPARE = 0x16;
+  private static final int COM_STMT_EXECUTE = 0x17;
+  private static final int COM_STMT_CLOSE = 0x19;
+  private static final int NULL_MARKER = 0xFB;
+  private static final int EOF_HEADER = 0xFE;
+  private static final int ERROR_HEADER = 0xFF;
+  private static final int READ_TIMEOUT_MILLIS = 120_000;
+
+  private final Socket socket;
+  private final DataInputStream input;
+
+  /**
+   * An ERR packet, an OK packet or a result set.
+   *
+   * @param errorCode 0 on success
+   * @param message the text of the error, or the info text of the OK packet
+   * @param rows values as text; null for NULL, and 0x with hexadecimal digits for binary strings
+   */
+  public record Response(
+      int errorCode,
+      String message,
+      List<ColumnDefinition> columns,
+      List<List<String>> rows,
+      long affectedRows,
+      long insertId,
+      int warningCount) {}
+
+  public ProtocolClient(int port, String password) throws IOException {
+    socket = new Socket(InetAddress.getLoopbackAddress(), port);
+    socket.setTcpNoDelay(true);
+    socket.setSoTimeout(READ_TIMEOUT_MILLIS);
+    input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
+    logIn(password);
+  }
+
+  /** Runs {@code sql} in the text protocol. */
+  public Response query(String sql) {
+    writePacket(Unpooled.buffer().writeByte(COM_QUERY).writeBytes(sql.getBytes(UTF_8)), 0);
+    return readResponse(false);
+  }
+
+  /** Runs {@code sql} in the text protocol, and fails the test if it is an error. */
+  public Response requireSuccess(String sql) {
+    Response response = query(sql);
+    assertThat(response.errorCode()).as("%s: %s", sql, response.message()).isZero();
+    return response;
+  }
+
+  /** Prepares {@code sql}, executes it once and closes it. */
+  public Response execute(String sql, List<WireParameter> parameters) {
+    writePacket(Unpooled.buffer().writeByte(COM_STMT_PREPARE).writeBytes(sql.getBytes(UTF_8)), 0);
+    ByteBuf prepared = readPacket();
+    if (prepared.readUnsignedByte() == ERROR_HEADER) {
+      return readError(prepared);
+    }
+    int statementId = prepared.readIntLE();
+    int columnCount = prepared.readUnsignedShortLE();
+    readColumns(prepared.readUnsignedShortLE());
+    readColumns(columnCount);
+    ByteBuf command = Unpooled.buffer().writeByte(COM_STMT_EXECUTE).writeIntLE(statementId);
+    writeParameters(command.writeByte(0).writeIntLE(1), parameters);
+    writePacket(command, 0);
+    Response response = readResponse(true);
+    writePacket(Unpooled.buffer().writeByte(COM_STMT_CLOSE).writeIntLE(statementId), 0);
+    return response;
+  }
+
+  @Override
+  public void close() throws IOException {
+    socket.close();
+  }
+
+  private void logIn(String password) {
+    ByteBuf greeting = readPacket();
+    greeting.skipBytes(greeting.bytesBefore((byte) 0) + 5);
+    ByteBuf nonce =
+        Unpooled.buffer().writeBytes(greeting, 8).writeBytes(greeting.skipBytes(19), 12);
+    byte[] proof = password.isEmpty() ? new byte[0] : computeProof(password, nonce);
+    ByteBuf login = Unpooled.buffer().writeIntLE(CAPABILITIES).writeIntLE(0);
+    login.writeByte(DEFAULT_COLLATION_ID).writeZero(23).writeBytes("root\0".getBytes(UTF_8));
+    login.writeByte(proof.length).writeBytes(proof);
+    writePacket(login.writeBytes("caching_sha2_password\0".getBytes(UTF_8)), 1);
+    ByteBuf reply = readPacket();
+    // A packet that confirms the fast path can precede the OK packet.
+    reply = reply.getByte(0) == 1 ? readPacket() : reply;
+    assertThat(reply.getByte(0)).as(reply.toString(UTF_8)).isZero();
+  }
+
+  private static byte[] computeProof(String password, ByteBuf nonce) {
+    try {
+      MessageDigest digest = MessageDigest.getInstance("SHA-256");
+      byte[] proof = digest.digest(password.getBytes(UTF_8));
+      digest.update(digest.digest(proof));
+      byte[] mask = digest.digest(ByteBufUtil.getBytes(nonce));
+      for (int index = 0; index < proof.length; index++) {
+        proof[index] ^= mask[index];
+      }
+      return proof;
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  private static void writeParameters(ByteBuf command, List<WireParameter> parameters) {
+    if (parameters.isEmpty()) {
+      return;
+    }
+    byte[] nullBitmap = new byte[Math.ceilDiv(parameters.size(), Byte.SIZE)];
+    ByteBuf types = Unpooled.buffer();
+    ByteBuf values = Unpooled.buffer();
+    for (int index = 0; index < parameters.size(); index++) {
+      WireParameter parameter = parameters.get(index);
+      types.writeByte(parameter.type().getCode()).writeByte(parameter.unsigned() ? 0x80 : 0);
+      if (parameter.value() == null) {
+        nullBitmap[index / Byte.SIZE] |= (byte) (1 << index % Byte.SIZE);
+      } else {
+        parameter.writeValue(values);
+      }
+    }
+    command.writeBytes(nullBitmap).writeByte(1).writeBytes(types).writeBytes(values);
+  }
+
+  private Response readResponse(boolean isBinary) {
+    ByteBuf packet = readPacket();
+    if (packet.getUnsignedByte(0) == ERROR_HEADER) {
+      return readError(packet.skipBytes(1));
+    }
+    int columnCount = (int) readLength(packet);
+    if (columnCount == 0) {
+      long affectedRows = readLength(packet);
+      long insertId = readLength(packet);
+      int warningCount = packet.skipBytes(2).readUnsignedShortLE();
+      String info = packet.isReadable() ? readText(packet) : "";
+      return new Response(0, info, List.of(), List.of(), affectedRows, insertId, warningCount);
+    }
+    List<ColumnDefinition> columns = readColumns(columnCount);
+    List<List<String>> rows = new ArrayList<>();
+    for (packet = readPacket(); packet.getUnsignedByte(0) != EOF_HEADER; packet = readPacket()) {
+      if (packet.getUnsignedByte(0) == ERROR_HEADER) {
+        return readError(packet.skipBytes(1));
+      }
+      rows.add(readRow(packet, columns, isBinary));
+    }
+    return new Response(0, "", columns, rows, 0, 0, packet.getUnsignedShortLE(1));
+  }
+
+  private static Response readError(ByteBuf packet) {
+    int code = packet.readUnsignedShortLE();
+    return new Response(code, packet.skipBytes(6).toString(UTF_8), List.of(), List.of(), 0, 0, 0);
+  }
+
+  private List<ColumnDefinition> readColumns(int columnCount) {
+    List<ColumnDefinition> columns = new ArrayList<>();
+    for (int index = 0; index < columnCount; index++) {
+      ByteBuf packet = readPacket();
+      readText(packet);
+      columns.add(
+          new ColumnDefinition(
+              readText(packet),
+              readText(packet),
+              readText(packet),
+              readText(packet),
+              readText(packet),
+              packet.skipBytes(1).readUnsignedShortLE(),
+              packet.readUnsignedIntLE(),
+              FieldType.getByCode(packet.readUnsignedByte()),
+              packet.readUnsignedShortLE(),
+              packet.readUnsignedByte()));
+    }
+    if (columnCount > 0) {
+      readPacket();
+    }
+    return columns;
+  }
+
+  private static List<String> readRow(
+      ByteBuf packet, List<ColumnDefinition> columns, boolean isBinary) {
+    packet.skipBytes(isBinary ? 1 + (columns.size() + 9) / Byte.SIZE : 0);
+    String[] values = new String[columns.size()];
+    for (int index = 0; index < values.length; index++) {
+      if (isBinary) {
+        int bit = index + 2;
+        boolean isNull = (packet.getByte(1 + bit / Byte.SIZE) & 1 << bit % Byte.SIZE) != 0;
+        values[index] = isNull ? null : readBinaryValue(packet, columns.get(index));
+      } else if (packet.getUnsignedByte(packet.readerIndex()) == NULL_MARKER) {
+        packet.skipBytes(1);
+      } else {
+        values[index] = readStringValue(packet, columns.get(index));
+      }
+    }
+    return Arrays.asList(values);
+  }
+
+  private static String readBinaryValue(ByteBuf packet, ColumnDefinition column) {
+    int integerLength = column.type().getIntegerLength();
+    if (integerLength > 0) {
+      long bits = Unpooled.buffer().writeBytes(packet, integerLength).writeZero(7).readLongLE();
+      int unusedBitCount = Long.SIZE - Byte.SIZE * integerLength;
+      return (column.flags() & ColumnDefinition.UNSIGNED_FLAG) != 0
+          ? Long.toUnsignedString(bits)
+          : Long.toString(bits << unusedBitCount >> unusedBitCount);
+    }
+    return switch (column.type()) {
+      case FLOAT -> Float.toString(packet.readFloatLE());
+      case DOUBLE -> Double.toString(packet.readDoubleLE());
+      case DATE, DATETIME, TIMESTAMP, TIME -> readTemporalValue(packet, column.type());
+      default -> readStringValue(packet, column);
+    };
+  }
+
+  private static String readTemporalValue(ByteBuf packet, FieldType type) {
+    ByteBuf fields = Unpooled.buffer().writeBytes(packet, packet.readUnsignedByte()).writeZero(12);
+    String days =
+        type == FieldType.TIME
+            ? (fields.readBoolean() ? "-" : "") + fields.readIntLE()
+            : "%04d-%02d-%02d"
+                .formatted(fields.readShortLE(), fields.readByte(), fields.readByte());
+    return "%s %02d:%02d:%02d.%06d"
+        .formatted(
+            days, fields.readByte(), fields.readByte(), fields.readByte(), fields.readIntLE());
+  }
+
+  private static String readStringValue(ByteBuf packet, ColumnDefinition column) {
+    boolean isBytes =
+        switch (column.type()) {
+          case BIT, TINY_BLOB, MEDIUM_BLOB, LONG_BLOB, BLOB, VAR_STRING, STRING ->
+              column.collationId() == ColumnDefinition.BINARY_COLLATION_ID;
+          default -> false;
+        };
+    return isBytes
+        ? "0x" + ByteBufUtil.hexDump(packet.readSlice((int) readLength(packet)))
+        : readText(packet);
+  }
+
+  private static String readText(ByteBuf packet) {
+    return packet.readSlice((int) readLength(packet)).toString(UTF_8);
+  }
+
+  private static long readLength(ByteBuf packet) {
+    int first = packet.readUnsignedByte();
+    return switch (first) {
+      case 0xFC -> packet.readUnsignedShortLE();
+      case 0xFD -> packet.readUnsignedMediumLE();
+      case 0xFE -> packet.readLongLE();
+      default -> first;
+    };
+  }
+
+  private void writePacket(ByteBuf payload, int sequenceId) {
+    ByteBuf packet = Unpooled.buffer().writeMediumLE(payload.readableBytes()).writeByte(sequenceId);
+    try {
+      socket.getOutputStream().write(ByteBufUtil.getBytes(packet.writeBytes(payload)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private ByteBuf readPacket() {
+    try {
+      byte[] payload = new byte[Integer.reverseBytes(input.readInt()) & 0xFFFFFF];
+      input.readFully(payload);
+      return Unpooled.wrappedBuffer(payload);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
