@@ -29,7 +29,7 @@ public final class EntryLog {
    */
   private static final int UNREAD_CACHE_FACTOR = 8;
 
-  private final SegmentedLog segments;
+  private final LogStore store;
   private final ReplicationOptions options;
 
   /** Maps an index to the term that holds from there to the next key. */
@@ -52,11 +52,10 @@ public final class EntryLog {
    * Recovers the log, and aligns it with a state machine that holds everything through {@code
    * stored}.
    */
-  public EntryLog(
-      SegmentedLog segments, ReplicationOptions options, EntryId stored, boolean createCluster)
+  public EntryLog(LogStore store, ReplicationOptions options, EntryId stored, boolean createCluster)
       throws IOException {
-    SegmentedLog.Recovered recovered = segments.recover(new HardState(0, createCluster));
-    this.segments = segments;
+    LogStore.Recovered recovered = store.recover(new HardState(0, createCluster));
+    this.store = store;
     this.options = options;
     terms = recovered.terms();
     base = recovered.base();
@@ -155,7 +154,7 @@ public final class EntryLog {
     if (lastReadBlock.isEmpty()
         || index < lastReadBlock.getFirst().index()
         || index > lastReadBlock.getLast().index()) {
-      lastReadBlock = segments.read(index, tailIndex - 1);
+      lastReadBlock = store.read(index, tailIndex - 1);
     }
     return lastReadBlock.get((int) (index - lastReadBlock.getFirst().index()));
   }
@@ -167,7 +166,7 @@ public final class EntryLog {
 
   private List<LogEntry> getEntries(long firstIndex, int maxBytes) {
     if (!isInMemory(firstIndex)) {
-      return segments.read(firstIndex, tailIndex - 1);
+      return store.read(firstIndex, tailIndex - 1);
     }
     int start = (int) (firstIndex - tailIndex);
     int end = start;
@@ -232,11 +231,10 @@ public final class EntryLog {
    */
   public void compact(long storedIndex, long neededIndex) {
     long maxIndex = Math.min(storedIndex, durable.index());
-    EntryId boundary = segments.findBoundary(maxIndex, options.retainedBytes());
+    EntryId boundary = store.findBoundary(maxIndex, options.retainedBytes());
     if (boundary.index() > neededIndex) {
-      advanceBase(segments.findBoundary(neededIndex, 0));
-      boundary =
-          segments.findBoundary(maxIndex, options.retainedBytes() * CATCH_UP_RETENTION_FACTOR);
+      advanceBase(store.findBoundary(neededIndex, 0));
+      boundary = store.findBoundary(maxIndex, options.retainedBytes() * CATCH_UP_RETENTION_FACTOR);
     }
     advanceBase(boundary);
   }

@@ -17,7 +17,7 @@ public final class LogWriter {
 
   private final EventLoop loop;
   private final EntryLog log;
-  private final SegmentedLog segments;
+  private final LogStore store;
   private final Runnable onDurable;
   private final LongAdder syncCount;
   private final LongAdder failureCount;
@@ -26,10 +26,10 @@ public final class LogWriter {
   private String failure = "";
 
   public LogWriter(
-      EventLoop loop, EntryLog log, SegmentedLog segments, Counters counters, Runnable onDurable) {
+      EventLoop loop, EntryLog log, LogStore store, Counters counters, Runnable onDurable) {
     this.loop = loop;
     this.log = log;
-    this.segments = segments;
+    this.store = store;
     this.onDurable = onDurable;
     this.syncCount = counters.getCounter("replication_log_syncs_total");
     this.failureCount = counters.getCounter("replication_log_write_failures_total");
@@ -58,7 +58,7 @@ public final class LogWriter {
     loop.executeBlocking(
         () -> {
           try {
-            segments.write(batch);
+            store.write(batch);
             return "";
           } catch (IOException error) {
             return error.toString();

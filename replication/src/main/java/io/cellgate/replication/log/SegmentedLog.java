@@ -22,11 +22,8 @@ import java.util.regex.Pattern;
 /**
  * The log on disk. Written frames never change: a conflicting suffix is replaced, and a snapshot is
  * skipped over, by starting a segment that names an earlier or later predecessor.
- *
- * <p>One thread at a time calls {@link #write}. The event loop may meanwhile read entries that no
- * batch in progress replaces or releases.
  */
-public final class SegmentedLog {
+public final class SegmentedLog implements LogStore {
   private static final Pattern SEGMENT_NAME = Pattern.compile("[0-9]{16}\\.log");
   private static final int MAX_PADDING_BYTES = 256 << 10;
 
@@ -50,11 +47,8 @@ public final class SegmentedLog {
     this.saltGenerator = new SplittableRandom(saltSeed);
   }
 
-  /** What the disk held at start. {@code terms} maps the first index of each term to the term. */
-  record Recovered(HardState state, EntryId base, EntryId last, NavigableMap<Long, Long> terms) {}
-
-  /** Reads and checks every segment. An empty disk gets a log with {@code initialState}. */
-  Recovered recover(HardState initialState) throws IOException {
+  @Override
+  public Recovered recover(HardState initialState) throws IOException {
     List<String> names =
         disk.listFiles().stream().filter(SEGMENT_NAME.asMatchPredicate()).sorted().toList();
     NavigableMap<Long, Long> terms = new TreeMap<>();
@@ -113,8 +107,8 @@ public final class SegmentedLog {
     segments.put(header.previous().index(), segment);
   }
 
-  /** Makes {@code batch} durable. After a failure, the next call must pass the same batch. */
-  void write(WriteBatch batch) throws IOException {
+  @Override
+  public void write(WriteBatch batch) throws IOException {
     deleteSegmentsThrough(batch.base().index());
     Segment active = getActiveSegment();
     if (!active.getLast().equals(batch.previous()) || active.getSize() >= segmentBytes) {
@@ -160,8 +154,8 @@ public final class SegmentedLog {
     return segments.lastEntry().getValue();
   }
 
-  /** Returns the entry {@code firstIndex} and some that follow it, through {@code maxIndex}. */
-  List<LogEntry> read(long firstIndex, long maxIndex) {
+  @Override
+  public List<LogEntry> read(long firstIndex, long maxIndex) {
     Long segmentEnd = segments.ceilingKey(firstIndex);
     try {
       return requireNonNull(segments.lowerEntry(firstIndex))
@@ -172,11 +166,8 @@ public final class SegmentedLog {
     }
   }
 
-  /**
-   * Returns the latest segment boundary that has at least {@code retainedBytes} of whole segments
-   * between it and {@code index}, or {@link EntryId#NONE}.
-   */
-  EntryId findBoundary(long index, long retainedBytes) {
+  @Override
+  public EntryId findBoundary(long index, long retainedBytes) {
     long bytes = 0;
     boolean containsIndex = true;
     for (Segment segment : segments.headMap(index, true).descendingMap().values()) {

@@ -9,7 +9,7 @@ import java.util.List;
  *
  * @param base the entries through this one are no longer needed
  */
-record WriteBatch(HardState state, EntryId base, EntryId previous, List<LogEntry> entries) {
+public record WriteBatch(HardState state, EntryId base, EntryId previous, List<LogEntry> entries) {
   EntryId getLast() {
     return entries.isEmpty() ? previous : entries.getLast().getId();
   }
