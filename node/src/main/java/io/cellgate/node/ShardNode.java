@@ -91,6 +91,7 @@ public final class ShardNode {
     this.loop = loop;
     this.state = new ShardState(engine, limits.historyBytes());
     clock.observe(state.getClosedPosition());
+    state.getProofs().trackMissedTime(clock);
     this.transfer = new StateTransfer(loop, engine, state, this::scheduleApply);
     this.log = logFactory.start(new LogListener(), transfer, state.getApplied());
     this.context =

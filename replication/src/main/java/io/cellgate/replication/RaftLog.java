@@ -4,6 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.runtime.EventLoop;
+import io.cellgate.replication.clock.ClockCheckpoint;
+import io.cellgate.replication.clock.ClockMonitor;
+import io.cellgate.replication.clock.ClockProbe;
 import io.cellgate.replication.consensus.Consensus;
 import io.cellgate.replication.consensus.ConsensusHost;
 import io.cellgate.replication.consensus.LocalReplica;
@@ -20,6 +23,7 @@ import io.cellgate.transport.Connection;
 import io.cellgate.transport.Service;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.random.RandomGenerator;
 
 /** Runs {@link Consensus} on an event loop, and connects it to the disk and the other replicas. */
@@ -40,6 +44,8 @@ public final class RaftLog implements ReplicatedLog {
   private final EntryLog log;
   private final LogWriter writer;
   private final RollbackRecord rollbackRecord;
+  private final ClockMonitor clockMonitor;
+  private final RevertGuard revertGuard;
   private final PeerLinks links;
   private final LocalReplica replica;
   private final Consensus consensus;
@@ -88,7 +94,7 @@ public final class RaftLog implements ReplicatedLog {
     log = new EntryLog(segments, options, stored, createCluster);
     writer = new LogWriter(loop, log, segments, environment.counters(), this::pollConsensus);
     rollbackRecord = new RollbackRecord(environment.rollbackRecord(), identity, log);
-    links = new PeerLinks(environment, this::onMessage);
+
     replica =
         new LocalReplica(
             environment.getReplicaIds(),
@@ -98,10 +104,20 @@ public final class RaftLog implements ReplicatedLog {
             new Host(),
             listener);
     replica.resumeAfter(stored);
-    if (rollbackRecord.verifyLog(loop.nanoTime())) {
+    ClockCheckpoint previousClocks = rollbackRecord.verifyLog(loop.nanoTime());
+    if (previousClocks != null) {
       replica.markVerified();
     }
     consensus = new Consensus(replica, options, environment.counters());
+    clockMonitor = new ClockMonitor(loop, environment.clock(), previousClocks);
+    links = new PeerLinks(environment, clockMonitor, new Receiver());
+    List<String> peerIds =
+        environment.getReplicaIds().stream()
+            .filter(id -> !id.equals(environment.node().id()))
+            .toList();
+    revertGuard =
+        new RevertGuard(
+            clockMonitor, peerIds, replica, consensus, rollbackRecord, links::probePeers);
   }
 
   private void start() {
@@ -109,12 +125,8 @@ public final class RaftLog implements ReplicatedLog {
         new SnapshotReceiver(
             environment.getReplicaIds(), snapshots, consensus::acceptsSnapshot, this::onInstalled);
     environment.network().listen(Service.SNAPSHOT, receiver::accept);
+    revertGuard.checkEvidence(loop.nanoTime());
     links.start();
-    requestPoll();
-  }
-
-  private void onMessage(int sender, RaftMessage message) {
-    consensus.onMessage(sender, message);
     requestPoll();
   }
 
@@ -136,19 +148,27 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   private void pollConsensus() {
+    long now = loop.nanoTime();
+    if (!revertGuard.checkEvidence(now)) {
+      schedulePoll(now + MAX_TIMER_LEAD_NANOS);
+      return;
+    }
     // Votes, acknowledgements and commits happen only within a poll, so the rollback-detection
     // record precedes them.
-    updateRollbackRecord();
-    long now = loop.nanoTime();
+    updateRollbackRecord(now);
     if (now > latestPollTime) {
       consensus.onStall(now - latestPollTime);
     }
     latestPollTime = now + MAX_POLL_INTERVAL_NANOS;
     long deadline = Math.min(consensus.poll(), latestPollTime);
-    updateRollbackRecord();
+    updateRollbackRecord(now);
     if (!consensus.isHoldingBatch()) {
       writer.flush();
     }
+    schedulePoll(deadline);
+  }
+
+  private void schedulePoll(long deadline) {
     if (deadline < timerDeadline || deadline - MAX_TIMER_LEAD_NANOS > timerDeadline) {
       timer.cancel();
       timerDeadline = deadline;
@@ -162,9 +182,9 @@ public final class RaftLog implements ReplicatedLog {
     requestPoll();
   }
 
-  private void updateRollbackRecord() {
-    if (replica.isVerified()) {
-      rollbackRecord.update(loop.nanoTime());
+  private void updateRollbackRecord(long now) {
+    if (replica.isVerified() && !revertGuard.isPaused()) {
+      rollbackRecord.update(now, clockMonitor);
     }
   }
 
@@ -199,7 +219,7 @@ public final class RaftLog implements ReplicatedLog {
 
   @Override
   public boolean hasLease() {
-    return consensus.hasLease();
+    return consensus.hasLease() && !revertGuard.isPaused();
   }
 
   @Override
@@ -265,6 +285,33 @@ public final class RaftLog implements ReplicatedLog {
         getCommitted().index(),
         log.getLast().index(),
         diskProblem.isEmpty() ? consensus.describeProblem() : diskProblem);
+  }
+
+  private final class Receiver implements PeerLinks.Receiver {
+    @Override
+    public void onMessage(int sender, RaftMessage message) {
+      // A paused replica drops the message, as the network may.
+      if (revertGuard.checkEvidence(loop.nanoTime())) {
+        consensus.onMessage(sender, message);
+      }
+      requestPoll();
+    }
+
+    @Override
+    public void onProbe(int sender, ClockProbe probe) {
+      String peerId = environment.getReplicaIds().get(sender);
+      long now = loop.nanoTime();
+      revertGuard.checkEvidence(now);
+      switch (probe) {
+        case ClockProbe.Request request -> {
+          updateRollbackRecord(now);
+          links.send(sender, clockMonitor.answerRequest(peerId, request, now));
+        }
+        case ClockProbe.Response response -> clockMonitor.recordResponse(peerId, response);
+      }
+      revertGuard.checkEvidence(now);
+      requestPoll();
+    }
   }
 
   private final class Host implements ConsensusHost {

@@ -103,10 +103,11 @@ public interface ReplicatedLog {
     }
 
     /**
-     * The committed entry {@code index} was created after {@code nanoTime} on this process's clock.
-     * Both values increase from call to call, and the call precedes the {@link #onCommit} that
-     * first covers {@code index} whenever the proof is known by then. Primaries get proofs too.
+     * The committed entry {@code index} was created after {@code proofTime}, a {@code
+     * PositionClock#getProofTime}. Both values increase from call to call, and the call precedes
+     * the {@link #onCommit} that first covers {@code index} whenever the proof is known by then.
+     * Primaries get proofs too.
      */
-    void onFreshnessProof(long nanoTime, long index);
+    void onFreshnessProof(long proofTime, long index);
   }
 }

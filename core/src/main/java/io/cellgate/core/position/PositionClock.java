@@ -10,12 +10,22 @@ import java.util.function.LongSupplier;
 public final class PositionClock {
   private final LongSupplier nanoTime;
   private final long initialPosition;
+  private final long initialOffset;
   private final AtomicLong offset;
+  private final WallClockSteps wallClockSteps;
 
+  /** Creates a clock with no wall clock, for a process that holds no lease or proof. */
   public PositionClock(LongSupplier nanoTime, long initialPosition) {
+    this(nanoTime, nanoTime, initialPosition);
+  }
+
+  /** {@code wallNanos} is only evidence of missed time, and moves no position. */
+  public PositionClock(LongSupplier nanoTime, LongSupplier wallNanos, long initialPosition) {
     this.nanoTime = nanoTime;
     this.initialPosition = initialPosition;
-    this.offset = new AtomicLong(initialPosition - nanoTime.getAsLong());
+    this.initialOffset = initialPosition - nanoTime.getAsLong();
+    this.offset = new AtomicLong(initialOffset);
+    this.wallClockSteps = new WallClockSteps(nanoTime, wallNanos);
   }
 
   /** Returns a position at or above every position returned or observed before. */
@@ -26,6 +36,32 @@ public final class PositionClock {
   /** Returns how far the position has advanced since the cluster was created. */
   public long getClusterAgeNanos() {
     return getPosition() - initialPosition;
+  }
+
+  /**
+   * Returns the time on which leases and freshness proofs expire: the monotonic time plus {@link
+   * #getMissedNanos}. It may run fast, so it must not time a promise made to another process.
+   */
+  public long getProofTime() {
+    long now = nanoTime.getAsLong();
+    return now + getMissedNanos(now);
+  }
+
+  /**
+   * Returns how much time the monotonic clock may have missed, as while its machine was suspended:
+   * the sum of this clock's jumps and the wall clock's forward steps. It never decreases.
+   */
+  public long getMissedNanos() {
+    return getMissedNanos(nanoTime.getAsLong());
+  }
+
+  private long getMissedNanos(long now) {
+    return wallClockSteps.getForwardNanos(now) + offset.get() - initialOffset;
+  }
+
+  /** Returns the wall time less the monotonic time, as of the last {@link #getMissedNanos}. */
+  public long getWallOffsetNanos() {
+    return wallClockSteps.getOffset();
   }
 
   /** Raises the clock to {@code position}, which must not come from client input. */

@@ -2,9 +2,11 @@ package io.cellgate.node.state;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.cellgate.core.position.PositionClock;
 import io.cellgate.core.shard.Cluster;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.LongSupplier;
 
 /**
  * A replica's recent freshness proofs. Each says: every write acknowledged before {@code nanoTime}
@@ -37,6 +39,15 @@ public final class FreshnessProofs {
   private final Deque<Proof> applied = new ArrayDeque<>();
 
   private long highestWritePosition;
+  private LongSupplier missedNanos = () -> 0;
+
+  /**
+   * Ages all proofs by the time that {@code clock} finds the monotonic clock to have missed. {@link
+   * #add} then takes a {@link PositionClock#getProofTime}; the queries take monotonic times.
+   */
+  public void trackMissedTime(PositionClock clock) {
+    missedNanos = clock::getMissedNanos;
+  }
 
   /** Records that the committed entry {@code index} was created after {@code nanoTime}. */
   public void add(long nanoTime, long index) {
@@ -79,8 +90,9 @@ public final class FreshnessProofs {
    * Returns the lowest floor of a proof made at or after {@code nanoTime}, or {@link #NO_PROOF}.
    */
   public long findFloor(long nanoTime) {
+    long proofTime = nanoTime + missedNanos.getAsLong();
     for (Proof proof : applied) {
-      if (proof.nanoTime - nanoTime >= 0) {
+      if (proof.nanoTime - proofTime >= 0) {
         return proof.floor;
       }
     }
@@ -89,7 +101,9 @@ public final class FreshnessProofs {
 
   /** Returns the age of the newest usable proof, or {@link #NO_PROOF}. */
   public long getAgeNanos(long nowNanoTime) {
-    return applied.isEmpty() ? NO_PROOF : nowNanoTime - applied.getLast().nanoTime;
+    return applied.isEmpty()
+        ? NO_PROOF
+        : nowNanoTime + missedNanos.getAsLong() - applied.getLast().nanoTime;
   }
 
   private static void appendProof(Deque<Proof> proofs, Proof proof) {

@@ -58,7 +58,7 @@ public final class Consensus {
   }
 
   public void onMessage(int sender, RaftMessage message) {
-    long now = host.nanoTime();
+    long now = replica.readClock();
     switch (message) {
       case Append append -> onAppend(sender, append, now);
       case Acknowledgement acknowledgement -> {
@@ -152,9 +152,17 @@ public final class Consensus {
     }
   }
 
+  /** Continues as after a restart on an old disk, because the machine may have been reverted. */
+  public void startIncarnation() {
+    stepDown("its machine may have been suspended or reverted", host.nanoTime());
+    follower = null;
+    election.startIncarnation();
+    replica.startIncarnation();
+  }
+
   /** Does everything that is due, and returns the time of the next poll. */
   public long poll() {
-    long now = host.nanoTime();
+    long now = replica.readClock();
     if (log.isCacheFull()) {
       log.releaseThrough(
           Math.min(
@@ -218,7 +226,7 @@ public final class Consensus {
     if (primary == null) {
       throw new IllegalStateException("append on a replica that is not primary");
     }
-    return primary.append(payload, host.nanoTime());
+    return primary.append(payload, replica.readClock());
   }
 
   public void requestProgress(long position, boolean needsEntry) {
@@ -247,7 +255,7 @@ public final class Consensus {
   }
 
   public boolean hasLease() {
-    return primary != null && primary.hasLease(host.nanoTime());
+    return primary != null && primary.hasLease(host.nanoTime() + replica.clock.getMissedNanos());
   }
 
   public int getPrimaryIndex() {

@@ -80,6 +80,14 @@ final class Election {
     unsentGrant = null;
   }
 
+  /** Forgets all campaigns and votes, which a revert may have made outdated. */
+  void startIncarnation() {
+    votedInTerm = true;
+    preVote = null;
+    vote = null;
+    unsentGrant = null;
+  }
+
   /** Promises the primary of the current term not to help elect another for a lease length. */
   void promiseLease(int primary, long now) {
     promisedLeaseExpiry = now + ReplicatedLog.LEASE_NANOS;

@@ -146,7 +146,7 @@ final class Follower {
             log.getTerm(),
             syncedIndex,
             leaseTime,
-            new Stamp(replica.incarnation, now),
+            new Stamp(replica.incarnation, replica.toProofTime(now)),
             replica.getRecoveryState(),
             replica.isEligible()));
   }

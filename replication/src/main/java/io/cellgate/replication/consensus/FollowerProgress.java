@@ -74,7 +74,9 @@ final class FollowerProgress {
   void onAcknowledgement(Acknowledgement received, long now) {
     acknowledgement = received;
     responsiveUntil = now + RESPONSE_TIMEOUT_NANOS;
-    long sampleNanos = now - Math.max(received.leaseTime(), now - RESPONSE_TIMEOUT_NANOS);
+    long proofTime = replica.toProofTime(now);
+    long sampleNanos =
+        proofTime - Math.max(received.leaseTime(), proofTime - RESPONSE_TIMEOUT_NANOS);
     roundTripNanos = roundTripNanos == 0 ? sampleNanos : (7 * roundTripNanos + sampleNanos) / 8;
     inFlight.removeThrough(received.matchIndex());
     nextIndex = Math.max(nextIndex, received.matchIndex() + 1);
@@ -194,7 +196,7 @@ final class FollowerProgress {
         new Append(
             log.getTerm(),
             epoch,
-            now,
+            replica.toProofTime(now),
             log.getTermAt(previousIndex),
             previousIndex,
             replica.getCommitted().index(),

@@ -20,15 +20,18 @@ public final class LocalReplica {
 
   final List<String> replicaIds;
   final int index;
-  final long incarnation;
+
   final EntryLog log;
   final PositionClock clock;
   final ConsensusHost host;
   final ReplicatedLog.Listener listener;
 
+  /** Identifies this run of the process, or its part since the last suspected revert. */
+  long incarnation;
+
   private record PendingProof(long time, long index) {}
 
-  /** Entries of the current term's primary that were created after a time on this clock. */
+  /** Entries of the current term's primary that were created after a proof time here. */
   private final Deque<PendingProof> pendingProofs = new ArrayDeque<>();
 
   private PendingProof lastProof = new PendingProof(Long.MIN_VALUE, 0);
@@ -46,6 +49,7 @@ public final class LocalReplica {
   private long announcedIndex;
   private long appliedPosition;
   private long pulledIndex;
+  private long missedNanos;
   private boolean draining;
 
   /** Creates the replica {@code index} of {@code replicaIds}, which are in order of preference. */
@@ -92,6 +96,27 @@ public final class LocalReplica {
     recoveryState = RecoveryState.VERIFIED;
     lossEpoch = -1;
     log.markInitialized();
+  }
+
+  /** Withdraws all trust in the disk, as a restart without a rollback-detection record does. */
+  void startIncarnation() {
+    incarnation = host.getRandom().nextLong();
+    pendingProofs.clear();
+    verifyingIndex = Long.MAX_VALUE;
+    if (isVerified()) {
+      recoveryState = RecoveryState.UNVERIFIED;
+    }
+  }
+
+  /** Converts the present monotonic time {@code now} to {@link PositionClock#getProofTime}. */
+  long toProofTime(long now) {
+    return now + missedNanos;
+  }
+
+  /** Reads the missed time, and returns a monotonic time that is not before that reading. */
+  long readClock() {
+    missedNanos = clock.getMissedNanos();
+    return host.nanoTime();
   }
 
   public void acceptDataLoss() {

@@ -96,7 +96,7 @@ final class Primary {
     entryRequested = false;
     restartAwaitsEntry = false;
     if (now >= nextProofTime) {
-      replica.addProof(now, entry.index());
+      replica.addProof(replica.toProofTime(now), entry.index());
       nextProofTime = now + PROOF_INTERVAL_NANOS;
     }
     for (FollowerProgress follower : followers) {
@@ -121,7 +121,7 @@ final class Primary {
     FollowerProgress follower = getFollower(sender);
     if (follower.isNewIncarnation(acknowledgement)) {
       matchIndexes.recordRestart(sender, log.getLast().index() + 1);
-      leaseTimes.recordRestart(sender, now);
+      leaseTimes.recordRestart(sender, replica.toProofTime(now));
       restartAwaitsEntry |= !acknowledgement.recoveryState().countsTowardMajority();
     }
     follower.onAcknowledgement(acknowledgement, now);
@@ -139,10 +139,14 @@ final class Primary {
 
   /** Renews the lease, commits, and sends what is due. Returns when to be polled again. */
   long poll(long now) {
-    leaseTimes.set(replica.index, replica.getRecoveryState(), now);
+    long proofTime = replica.toProofTime(now);
+    leaseTimes.set(replica.index, replica.getRecoveryState(), proofTime);
     long leaseStart = leaseTimes.getValue();
-    leaseExpiry = Math.max(leaseExpiry, leaseStart + USABLE_LEASE_NANOS);
-    quorumDeadline = Math.max(quorumDeadline, leaseStart + QUORUM_TIMEOUT_NANOS);
+    if (leaseStart != Quorum.NONE) {
+      leaseExpiry = Math.max(leaseExpiry, leaseStart + USABLE_LEASE_NANOS);
+      quorumDeadline =
+          Math.max(quorumDeadline, now - (proofTime - leaseStart) + QUORUM_TIMEOUT_NANOS);
+    }
 
     matchIndexes.set(replica.index, replica.getRecoveryState(), log.getDurable().index());
     long commitIndex = limitCommit(matchIndexes.getValue());
@@ -219,8 +223,8 @@ final class Primary {
     return batchSchedule.isHoldingBatch(log.getLast().index());
   }
 
-  boolean hasLease(long now) {
-    return now < leaseExpiry;
+  boolean hasLease(long proofTime) {
+    return proofTime < leaseExpiry;
   }
 
   void extendQuorumDeadline(long nanos) {

@@ -48,7 +48,7 @@ public sealed interface RaftMessage extends Message {
     return writer.writeEnum(type).writeVarLong(term);
   }
 
-  /** A time on the clock of one run of a follower's process. */
+  /** A proof time of one run of a follower's process. */
   record Stamp(long incarnation, long time) {
     void writeTo(ByteWriter writer) {
       writer.writeLong(incarnation).writeLong(time);

@@ -6,6 +6,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.replication.ReplicationEnvironment;
+import io.cellgate.replication.clock.ClockMonitor;
+import io.cellgate.replication.clock.ClockProbe;
 import io.cellgate.replication.consensus.RaftMessage;
 import io.cellgate.transport.Connection;
 import io.cellgate.transport.Message;
@@ -24,29 +26,35 @@ import org.slf4j.LoggerFactory;
 public final class PeerLinks {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerLinks.class);
   private static final int PROTOCOL_VERSION = 2;
+  private static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(2000);
   private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(25);
   private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(400);
 
   /** Receives a message from the replica {@code sender}. */
-  @FunctionalInterface
   public interface Receiver {
     void onMessage(int sender, RaftMessage message);
+
+    void onProbe(int sender, ClockProbe probe);
   }
 
-  /** A message with its sender's position clock. */
-  public record Envelope(long clockPosition, RaftMessage message) implements Message {
+  /** A {@link RaftMessage} or a {@link ClockProbe}, with its sender's position clock. */
+  public record Envelope(long clockPosition, Message message) implements Message {
     @Override
     public void writeTo(ByteWriter writer) {
-      message.writeTo(writer.writeVarInt(PROTOCOL_VERSION).writeLong(clockPosition));
+      writer.writeVarInt(PROTOCOL_VERSION).writeLong(clockPosition);
+      message.writeTo(writer.writeBoolean(message instanceof ClockProbe));
     }
   }
 
   private final ReplicationEnvironment environment;
   private final List<String> replicaIds;
+  private final ClockMonitor clockMonitor;
   private final Receiver receiver;
   private final @Nullable Connection[] established;
 
-  public PeerLinks(ReplicationEnvironment environment, Receiver receiver) {
+  public PeerLinks(
+      ReplicationEnvironment environment, ClockMonitor clockMonitor, Receiver receiver) {
+    this.clockMonitor = clockMonitor;
     this.environment = environment;
     this.replicaIds = environment.getReplicaIds();
     this.receiver = receiver;
@@ -57,6 +65,25 @@ public final class PeerLinks {
     environment.network().listen(Service.REPLICATION, this::acceptConnection);
     for (int replica = environment.getReplicaIndex() + 1; replica < replicaIds.size(); replica++) {
       connectToReplica(replica, MIN_BACKOFF_NANOS);
+    }
+    probePeriodically();
+  }
+
+  private void probePeriodically() {
+    probePeers();
+    environment.loop().schedule(PROBE_INTERVAL_NANOS, this::probePeriodically);
+  }
+
+  /** Asks each connected replica for a reading of its clock. */
+  public void probePeers() {
+    for (int replica = 0; replica < established.length; replica++) {
+      probePeer(replica);
+    }
+  }
+
+  private void probePeer(int replica) {
+    if (isConnected(replica)) {
+      send(replica, clockMonitor.createRequest(replicaIds.get(replica)));
     }
   }
 
@@ -69,7 +96,7 @@ public final class PeerLinks {
     return connection != null && connection.isWritable();
   }
 
-  public void send(int replica, RaftMessage message) {
+  public void send(int replica, Message message) {
     Connection connection = established[replica];
     if (connection != null) {
       connection.send(new Envelope(environment.clock().getPosition(), message));
@@ -113,7 +140,11 @@ public final class PeerLinks {
         establishConnection(requireNonNull(connection), version);
       } else if (isCurrent() && message.getRemaining() > 0) {
         environment.clock().observe(message.readLong());
-        receiver.onMessage(replica, RaftMessage.readFrom(message));
+        if (message.readBoolean()) {
+          receiver.onProbe(replica, ClockProbe.readFrom(message));
+        } else {
+          receiver.onMessage(replica, RaftMessage.readFrom(message));
+        }
       }
     }
 
@@ -134,6 +165,8 @@ public final class PeerLinks {
       }
       established[replica] = greeting;
       backoffNanos = MIN_BACKOFF_NANOS;
+      // A reverted peer gets this evidence before any request for its vote.
+      probePeer(replica);
     }
 
     private boolean isCurrent() {

@@ -73,7 +73,12 @@ final class ConsensusTest {
       node.receive(
           sender,
           new Acknowledgement(
-              3, matchIndex, node.nanoTime(), new Stamp(0, 0), RecoveryState.VERIFIED, false));
+              3,
+              matchIndex,
+              node.replica.toProofTime(node.nanoTime()),
+              new Stamp(0, 0),
+              RecoveryState.VERIFIED,
+              false));
     }
   }
 

@@ -1,6 +1,7 @@
 package io.cellgate.server.process;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cellgate.core.position.PositionClock;
 import io.cellgate.core.runtime.Counters;
@@ -68,7 +69,10 @@ record ProcessContext(
   }
 
   PositionClock createClock() {
-    return new PositionClock(System::nanoTime, config.getTopology().getInitialPosition());
+    return new PositionClock(
+        System::nanoTime,
+        () -> MILLISECONDS.toNanos(System.currentTimeMillis()),
+        config.getTopology().getInitialPosition());
   }
 
   /** Returns the TLS context for MySQL and HTTP clients, or null if TLS is off. */

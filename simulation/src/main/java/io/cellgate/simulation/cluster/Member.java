@@ -32,7 +32,10 @@ public abstract sealed class Member permits SimulatedNode, SimulatedRouter {
     if (machine.getProcess() == null) {
       SimulatedProcess process = machine.startProcess();
       PositionClock newClock =
-          new PositionClock(process::nanoTime, cluster.getTopology().getInitialPosition());
+          new PositionClock(
+              process::nanoTime,
+              machine::readWallClock,
+              cluster.getTopology().getInitialPosition());
       Network network =
           new Multiplexer(process, cluster.getNetwork().attach(process), UnaryOperator.identity())
               .openEndpoint(machine.getId());

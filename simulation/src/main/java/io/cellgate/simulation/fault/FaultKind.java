@@ -39,7 +39,11 @@ public enum FaultKind {
   /** Acknowledged transactions stay in doubt past the staleness bound, as a participant stops. */
   LONG_IN_DOUBT,
   /** A router or a primary dies, pauses or is cut off just after it sends a commit message. */
-  COMMIT_STEP;
+  COMMIT_STEP,
+  /** A machine stops with its monotonic clock, and its wall clock is corrected when it resumes. */
+  SUSPENSION,
+  /** The wall clock of some or all machines is set, forward or back. */
+  WALL_CLOCK_STEP;
 
   long getMinDurationNanos() {
     return SECONDS.toNanos(this == DEPOSED_PRIMARY ? 4 : this == LONG_IN_DOUBT ? 6 : 0);

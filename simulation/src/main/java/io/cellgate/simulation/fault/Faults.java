@@ -71,6 +71,11 @@ final class Faults {
       case RESOLVE_DELAY -> delayResolves(targets.drawElement(cluster.getRouters()));
       case LONG_IN_DOUBT -> keepInDoubt();
       case COMMIT_STEP -> injectAtCommitStep(durationNanos);
+      case SUSPENSION ->
+          applyToEach(
+              targets.drawMembers(),
+              member -> member.getMachine().suspend(/* keepsWallClock= */ true));
+      case WALL_CLOCK_STEP -> stepWallClocks();
     };
   }
 
@@ -127,6 +132,15 @@ final class Faults {
 
   private Cancellable advanceClock(Member member) {
     member.advanceClock(random.nextLong(MILLISECONDS.toNanos(100L << random.nextInt(10))));
+    return Cancellable.NONE;
+  }
+
+  private Cancellable stepWallClocks() {
+    long boundNanos = MILLISECONDS.toNanos(100L << random.nextInt(16));
+    long stepNanos = random.nextLong(-boundNanos, boundNanos);
+    List<? extends Member> members =
+        random.nextBoolean() ? targets.drawMembers() : cluster.getMembers();
+    traceTargets(members).forEach(member -> member.getMachine().stepWallClock(stepNanos));
     return Cancellable.NONE;
   }
 

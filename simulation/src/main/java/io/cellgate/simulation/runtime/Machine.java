@@ -3,6 +3,7 @@ package io.cellgate.simulation.runtime;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.cellgate.core.runtime.Cancellable;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,7 @@ public final class Machine {
   private final SplittableRandom random;
   private final double clockDrift;
   private long clockOrigin;
+  private long wallClockOffset;
   private long diskLatencyNanos = MILLISECONDS.toNanos(1);
   private boolean powered = true;
   private @Nullable SimulatedProcess process;
@@ -70,6 +72,41 @@ public final class Machine {
   /** Sets the mean duration of blocking work. */
   public void setDiskLatencyNanos(long diskLatencyNanos) {
     this.diskLatencyNanos = diskLatencyNanos;
+  }
+
+  /** Returns the wall time, which drifts with the monotonic clock, as both do under NTP. */
+  public long readWallClock() {
+    return readClock() + wallClockOffset;
+  }
+
+  public void stepWallClock(long nanos) {
+    wallClockOffset += nanos;
+  }
+
+  /**
+   * Sets the monotonic clock back by {@code nanos}, as a revert to a snapshot of that age does.
+   *
+   * @param keepsWallClock whether the wall clock is corrected at once, as by a guest agent
+   */
+  public void rewindClock(long nanos, boolean keepsWallClock) {
+    clockOrigin -= nanos;
+    wallClockOffset += keepsWallClock ? nanos : 0;
+  }
+
+  /** Stops the running process and the monotonic clock, until the result is cancelled. */
+  public Cancellable suspend(boolean keepsWallClock) {
+    SimulatedProcess suspended = getProcess();
+    if (suspended == null || !suspended.isRunning()) {
+      return Cancellable.NONE;
+    }
+    long suspendTime = readClock();
+    suspended.setSuspended(true);
+    return () -> {
+      if (suspended.isAlive()) {
+        rewindClock(readClock() - suspendTime, keepsWallClock);
+        suspended.setSuspended(false);
+      }
+    };
   }
 
   boolean isPowered() {

@@ -65,6 +65,11 @@ public final class SimulatedDisk {
     return corrupted;
   }
 
+  /** Unlinks every file. Those that are open stay writable. */
+  public void deleteFiles() {
+    files.clear();
+  }
+
   /** Inverts one bit of a random file. */
   public void corruptFile(RandomGenerator random) {
     markCorrupted();

@@ -28,6 +28,7 @@ public final class SimulatedProcess implements EventLoop {
   private Consumer<RuntimeException> exceptionHandler = this::reportException;
   private boolean alive = true;
   private boolean paused;
+  private boolean suspended;
   private boolean stalled;
   private boolean inEvent;
   private int clockReadsUntilStall;
@@ -52,9 +53,9 @@ public final class SimulatedProcess implements EventLoop {
     return alive;
   }
 
-  /** Returns whether the process is alive and neither paused nor stalled. */
+  /** Returns whether the process is alive and not paused, suspended or stalled. */
   public boolean isRunning() {
-    return alive && !paused && !stalled;
+    return alive && !paused && !suspended && !stalled;
   }
 
   @Override
@@ -74,8 +75,8 @@ public final class SimulatedProcess implements EventLoop {
 
   @Override
   public Cancellable schedule(long delayNanos, Runnable task) {
-    Timer timer = new Timer(task);
-    timer.event = scheduler.schedule(machine.toRealDuration(delayNanos), timer);
+    Timer timer = new Timer(task, machine.readClock() + delayNanos);
+    timer.start();
     return timer;
   }
 
@@ -135,6 +136,11 @@ public final class SimulatedProcess implements EventLoop {
 
   public void resume() {
     paused = false;
+    runDeferred();
+  }
+
+  void setSuspended(boolean suspended) {
+    this.suspended = suspended;
     runDeferred();
   }
 
@@ -235,18 +241,30 @@ public final class SimulatedProcess implements EventLoop {
   /** A timer that can still be cancelled after it expired during a pause. */
   private final class Timer implements Runnable, Cancellable {
     private final Runnable task;
+    private final long deadline;
     private Cancellable event = Cancellable.NONE;
     private boolean cancelled;
 
-    Timer(Runnable task) {
+    Timer(Runnable task, long deadline) {
       this.task = task;
+      this.deadline = deadline;
+    }
+
+    void start() {
+      event = scheduler.schedule(machine.toRealDuration(deadline - machine.readClock()), this);
     }
 
     @Override
     public void run() {
       dispatchTask(
           () -> {
-            if (!cancelled) {
+            if (cancelled) {
+              return;
+            }
+            // A suspension stops the clock on which the deadline lies.
+            if (deadline - machine.readClock() > 0) {
+              start();
+            } else {
               task.run();
             }
           },

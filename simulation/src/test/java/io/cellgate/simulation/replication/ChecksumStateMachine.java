@@ -46,6 +46,7 @@ final class ChecksumStateMachine implements ReplicatedLog.Listener, SnapshotStor
   private boolean sinkOpen;
   private long proofTime = Long.MIN_VALUE;
   private long proofIndex;
+  private long missedNanos;
 
   ChecksumStateMachine(
       SimulatedReplica replica,
@@ -95,7 +96,7 @@ final class ChecksumStateMachine implements ReplicatedLog.Listener, SnapshotStor
   }
 
   long getProofAgeNanos() {
-    return process.nanoTime() - proofTime;
+    return process.nanoTime() + missedNanos - proofTime;
   }
 
   void setApplySuspended(boolean applySuspended) {
@@ -139,6 +140,7 @@ final class ChecksumStateMachine implements ReplicatedLog.Listener, SnapshotStor
       throw new InvariantViolation("ProofOrder", "proof for index " + index + " is out of order");
     }
     proofTime = nanoTime;
+    missedNanos = clock.getMissedNanos();
     proofIndex = index;
     // Real time is read first, because the process can stall just after it reads its own clock.
     long realTime = invariants.getRealTime();

@@ -105,6 +105,8 @@ final class RandomFaultsTest {
           this::slowDisk,
           this::pause,
           this::stall,
+          replica -> undoLater(replica.machine.suspend(/* keepsWallClock= */ true)::cancel),
+          _ -> stepWallClocks(),
           this::killAtNextSend,
           replica -> undoLater(shard.isolate(List.of(replica))::cancel),
           _ -> undoLater(shard.isolate(drawSubset())::cancel),
@@ -193,6 +195,12 @@ final class RandomFaultsTest {
         process.pause();
         undoLater(process::resume);
       }
+    }
+
+    private void stepWallClocks() {
+      long stepNanos = random.nextBoolean() ? drawDuration() : -drawDuration();
+      (random.nextBoolean() ? shard.replicas : drawSubset())
+          .forEach(replica -> replica.machine.stepWallClock(stepNanos));
     }
 
     private void stall(SimulatedReplica replica) {

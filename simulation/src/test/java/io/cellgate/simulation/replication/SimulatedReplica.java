@@ -19,6 +19,9 @@ final class SimulatedReplica {
   /** Both the log and the state machine's files. */
   record Backup(SimulatedDisk disk, State storedState) {}
 
+  /** The disks and the tmpfs of a machine, at the scheduler's {@code time}. */
+  record MachineSnapshot(Backup backup, SimulatedDisk rollbackRecord, long time) {}
+
   final Machine machine;
   final double clockDrift;
   SimulatedDisk disk = new SimulatedDisk();
@@ -64,7 +67,9 @@ final class SimulatedReplica {
   void start(boolean createCluster) {
     SimulatedProcess process = machine.startProcess();
     process.setExceptionHandler(exception -> handleException(process, exception));
-    clock = new PositionClock(process::nanoTime, shard.topology.getInitialPosition());
+    clock =
+        new PositionClock(
+            process::nanoTime, machine::readWallClock, shard.topology.getInitialPosition());
     counters = new Counters();
     ReplicationEnvironment environment =
         new ReplicationEnvironment(
@@ -131,6 +136,22 @@ final class SimulatedReplica {
     kill();
     disk = backup.disk().createBackup();
     storedState = backup.storedState();
+  }
+
+  MachineSnapshot createMachineSnapshot() {
+    return new MachineSnapshot(
+        createBackup(), rollbackRecord.createBackup(), shard.scheduler.getTime());
+  }
+
+  /** Kills the process and restores {@code snapshot}, except its clocks. Returns its age. */
+  long revertTo(MachineSnapshot snapshot) {
+    restore(snapshot.backup());
+    rollbackRecord = snapshot.rollbackRecord().createBackup();
+    return shard.scheduler.getTime() - snapshot.time();
+  }
+
+  void removeRollbackRecord() {
+    rollbackRecord.deleteFiles();
   }
 
   void wipe() {

@@ -1,0 +1,142 @@
+package io.cellgate.simulation.replication;
+
+import static java.util.concurrent.TimeUnit.HOURS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.replication.EntryId;
+import io.cellgate.simulation.replication.SimulatedReplica.MachineSnapshot;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Machines that are reverted with their memory or suspended, and clock steps that resemble that.
+ */
+final class RevertedMachineTest {
+  private final SimulatedShard shard = SimulatedShard.create();
+
+  /** What shows that a machine was reverted. Each test of a revert leaves only one of these. */
+  private enum Evidence {
+    WALL_CLOCK,
+    PEER_CLOCKS,
+    PEER_MEMORY
+  }
+
+  /** Reverts replica 2 after only it and the lost replicas 0 and 1 have committed an entry. */
+  private void assertRevertedReplicaDoesNotVote(Evidence evidence) {
+    SimulatedReplica reverted = shard.getReplica(2);
+    shard.runFor(3000);
+    if (evidence != Evidence.PEER_MEMORY) {
+      shard.getReplicas(3, 4).forEach(SimulatedReplica::kill);
+    }
+    MachineSnapshot snapshot = reverted.createMachineSnapshot();
+    shard.runFor(5000);
+    Cancellable partition = shard.isolate(shard.getReplicas(3, 4));
+    EntryId entry = shard.write(shard.getReplica(0), 100);
+    shard.waitUntil("the commit", () -> shard.invariants.isCommitted(entry));
+    shard.getReplicas(0, 1).forEach(SimulatedReplica::kill);
+
+    long ageNanos = reverted.revertTo(snapshot);
+    if (evidence != Evidence.PEER_MEMORY) {
+      reverted.machine.rewindClock(ageNanos, evidence == Evidence.WALL_CLOCK);
+    }
+    reverted.start();
+    assertThat(reverted.isVerified()).isEqualTo(evidence != Evidence.WALL_CLOCK);
+    shard.runFor(100);
+    partition.cancel();
+    if (evidence != Evidence.PEER_MEMORY) {
+      shard.getReplicas(3, 4).forEach(SimulatedReplica::start);
+    }
+
+    shard.assertNoProgress();
+    assertThat(reverted.isVerified()).isFalse();
+    reverted.restart();
+    assertThat(reverted.isVerified()).isFalse();
+    shard.getReplica(1).start();
+    shard.waitUntilHealthy();
+    assertThat(shard.invariants.isCommitted(entry)).isTrue();
+  }
+
+  @Test
+  void wallClockRevealsARevert() {
+    assertRevertedReplicaDoesNotVote(Evidence.WALL_CLOCK);
+  }
+
+  @Test
+  void clocksOfPeersRevealARevert() {
+    assertRevertedReplicaDoesNotVote(Evidence.PEER_CLOCKS);
+  }
+
+  @Test
+  void peerThatHeardALaterMessageRevealsARevertThatMovedNoClock() {
+    assertRevertedReplicaDoesNotVote(Evidence.PEER_MEMORY);
+  }
+
+  /** A running process cannot tell a revert from a suspension, so it must distrust both. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void resumedReplicaDoesNotVote(boolean keepsWallClock) {
+    Cancellable suspension = shard.getReplica(2).machine.suspend(keepsWallClock);
+    shard.runFor(5000);
+    shard.getReplicas(0, 1).forEach(SimulatedReplica::kill);
+    suspension.cancel();
+
+    shard.assertNoProgress();
+    assertThat(shard.getReplica(2).isVerified()).isFalse();
+    shard.getReplica(1).start();
+    shard.waitUntilHealthy();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void resumedPrimaryHasNoLease(boolean keepsWallClock) {
+    SimulatedReplica primary = shard.getReplica(0);
+    shard.isolate(shard.getReplicas(0));
+    Cancellable suspension = primary.machine.suspend(keepsWallClock);
+    shard.waitUntil("another primary", () -> shard.getPrimaryIndex() > 0);
+    suspension.cancel();
+    if (!keepsWallClock) {
+      // Every request carries its router's position clock.
+      primary.clock.observe(shard.getReplica(1).clock.getPosition());
+    }
+    assertThat(primary.log.hasLease()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, -1})
+  void wallClockStepOnAllMachinesKeepsThePrimaryEvenWhileASiteIsDown(long stepHours) {
+    shard.getReplicas(2, 3).forEach(SimulatedReplica::powerOff);
+    shard.runFor(3000);
+    int electionCount = shard.invariants.getElectionCount();
+    shard.replicas.forEach(replica -> replica.machine.stepWallClock(HOURS.toNanos(stepHours)));
+
+    EntryId entry = shard.write(shard.getReplica(0), 100);
+    shard.waitUntil("the commit", () -> shard.invariants.isCommitted(entry));
+    assertThat(shard.invariants.getElectionCount()).isEqualTo(electionCount);
+    shard.runFor(1000);
+    shard.getReplica(4).restart();
+    assertThat(shard.getReplica(4).isVerified()).isTrue();
+  }
+
+  @Test
+  void falseAlarmDuringAPartitionIsRefutedOnceItHeals() {
+    shard.getReplicas(2, 3).forEach(SimulatedReplica::powerOff);
+    Cancellable partition = shard.isolate(shard.getReplicas(4));
+    shard.replicas.forEach(replica -> replica.machine.stepWallClock(SECONDS.toNanos(30)));
+    shard.runFor(3000);
+    assertThat(shard.getReplicas(0, 1, 4)).noneMatch(SimulatedReplica::isVerified);
+    partition.cancel();
+    shard.waitUntilHealthy();
+  }
+
+  @Test
+  void removedRollbackRecordIsWrittenAgain() {
+    SimulatedReplica replica = shard.getReplica(4);
+    replica.removeRollbackRecord();
+    shard.runFor(1500);
+    replica.restart();
+    assertThat(replica.isVerified()).isTrue();
+  }
+}
