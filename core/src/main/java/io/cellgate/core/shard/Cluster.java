@@ -17,13 +17,16 @@ public interface Cluster {
    */
   ShardSession openCut(CutOptions options);
 
-  /** Like {@link #openCut}, but retains the cut on every shard, so that it lasts until closed. */
+  /**
+   * Opens a session at a strong cut at or above {@code options.minPosition()}, and retains the cut
+   * on every shard, so that it lasts until closed.
+   */
   void openLongSnapshot(CutOptions options, Callback<ShardSession> callback);
 
   /** Begins a transaction on primaries. Sends nothing yet. */
   Transaction beginTransaction(TransactionOptions options);
 
-  /** Returns the cut that a read would use now, given {@code minPosition}. */
+  /** Returns the cut that a read-only transaction would use now, given {@code minPosition}. */
   long chooseCut(long minPosition);
 
   /**
@@ -42,4 +45,10 @@ public interface Cluster {
    * being refused.
    */
   boolean isRecovering();
+
+  /**
+   * Runs {@code listener} on this loop after each forced recovery of a shard, which may have
+   * discarded anything that was read or written before. It can also run when the router starts.
+   */
+  default void addDataLossListener(Runnable listener) {}
 }

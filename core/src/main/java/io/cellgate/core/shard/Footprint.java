@@ -5,7 +5,22 @@ package io.cellgate.core.shard;
  *
  * @param locks whether it locks or writes rows
  */
-public record Footprint(boolean locks) {
-  public static final Footprint READ = new Footprint(false);
-  public static final Footprint LOCK = new Footprint(true);
+public record Footprint(boolean locks, Scope scope) {
+  public static final Footprint KEY_READ = new Footprint(false, Scope.KEYS);
+  public static final Footprint SCAN = new Footprint(false, Scope.SHARDS);
+  public static final Footprint READ = new Footprint(false, Scope.CLUSTER);
+  public static final Footprint LOCK = new Footprint(true, Scope.CLUSTER);
+
+  /** How much the statement's first batch shows of what it reads. */
+  public enum Scope {
+    /**
+     * It has only that batch. Each request looks up a few keys, usually the one that its arguments
+     * are.
+     */
+    KEYS,
+    /** It reads any rows of the shards in that batch. */
+    SHARDS,
+    /** Later batches can read any shard. */
+    CLUSTER
+  }
 }

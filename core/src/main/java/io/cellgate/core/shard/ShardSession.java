@@ -9,14 +9,16 @@ import java.util.List;
  * behind it. A session belongs to one event loop and runs one operation at a time.
  */
 public interface ShardSession {
-  /** Starts a statement: the following batches belong to it, and read one snapshot. */
+  /**
+   * Starts a statement: the following batches belong to it, and read one snapshot. On replicas its
+   * staleness counts from its first batch, however late it reads a shard.
+   */
   default void beginStatement(Footprint footprint) {}
 
   /**
    * Runs a batch in parallel, and returns the pages in request order. A {@link Transaction} takes
-   * at most one request per shard. A statement puts the first page of all its shards in one batch:
-   * freshness is checked on every request without a continuation, and only the session's first
-   * batch can still move its cut.
+   * at most one request per shard. Only the first batch of a session on replicas can still move its
+   * cut.
    */
   void execute(List<ShardRequest> requests, Callback<List<Page>> callback);
 

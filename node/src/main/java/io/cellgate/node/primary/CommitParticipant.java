@@ -141,7 +141,18 @@ final class CommitParticipant {
       context.loop().schedule(CLOSE_DELAY_NANOS, this::requestRecentClosedPosition);
       whenApplied(entry.index(), this::requestRecentClosedPosition, () -> {});
     }
-    replyWithOutcome(call, id);
+    replyWithOutcome(call, id, computeKeyHashes(writeSet));
+  }
+
+  /** Returns what the router remembers of a write, so that its later reads see it. */
+  private static int @Nullable [] computeKeyHashes(Command.WriteSet writeSet) {
+    List<Write> writes = writeSet.writes();
+    if (writes.size() > Outcome.MAX_KEY_HASHES) {
+      return null;
+    }
+    int[] keyHashes = new int[writes.size()];
+    Arrays.setAll(keyHashes, index -> ByteKey.computeHash(writes.get(index).key()));
+    return keyHashes;
   }
 
   /**
@@ -199,9 +210,16 @@ final class CommitParticipant {
    * Answers with the record of {@code id}, which exists, is appended, or is below the watermark.
    */
   void replyWithOutcome(Call call, TransactionId id) {
+    replyWithOutcome(call, id, null);
+  }
+
+  private void replyWithOutcome(Call call, TransactionId id, int @Nullable [] keyHashes) {
     whenApplied(
         unappliedIndexes.getOrDefault(id, 0L),
-        () -> call.reply(Objects.requireNonNullElse(state.findOutcome(id), Outcome.EXPIRED)),
+        () ->
+            call.reply(
+                Objects.requireNonNullElse(state.findOutcome(id), Outcome.EXPIRED)
+                    .withKeyHashes(keyHashes)),
         () -> call.reply(new Reply.Unavailable(true)));
   }
 

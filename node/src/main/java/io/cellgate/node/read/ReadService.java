@@ -7,7 +7,6 @@ import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.core.shard.KeyValueReader;
-import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.node.service.Call;
 import io.cellgate.node.service.NodeContext;
@@ -15,6 +14,7 @@ import io.cellgate.node.state.FreshnessProofs;
 import io.cellgate.node.state.Intent;
 import io.cellgate.node.state.ShardState;
 import io.cellgate.node.state.Suspension;
+import io.cellgate.replication.RecoveryEpoch;
 import io.cellgate.storage.Version;
 import io.cellgate.transport.protocol.KeyChange;
 import io.cellgate.transport.protocol.NodeLink;
@@ -37,7 +37,9 @@ import java.util.concurrent.atomic.LongAdder;
  *   <li>it holds a young enough freshness proof whose floor is at most C;
  *   <li>no key that the program reads has a PREPARE at or below C whose outcome it does not know;
  *   <li>if more pages follow, which are not checked again, nothing is in doubt at or below the
- *       floor.
+ *       floor;
+ *   <li>if the request has an uncertainty limit, it has closed that too, and no key that the
+ *       program reads has a record at or below it that commits above C.
  * </ol>
  *
  * <p>The checks and the program run in one event loop task, so no apply falls between them.
@@ -169,9 +171,10 @@ public final class ReadService {
       return;
     }
     long requiredPosition = findRequiredPosition(read);
-    if (position > state.getClosedPosition()) {
-      context.log().requestClosedPosition(position);
-      suspendRead(read, position);
+    long awaitedPosition = getBlockingPosition(read.request.options());
+    if (awaitedPosition > state.getClosedPosition()) {
+      context.log().requestClosedPosition(awaitedPosition);
+      suspendRead(read, awaitedPosition);
     } else if (requiredPosition == FreshnessProofs.NO_PROOF) {
       context.log().requestEntry();
       suspendRead(read, state.getClosedPosition() + 1);
@@ -205,7 +208,7 @@ public final class ReadService {
    * Asks the router of {@code read} to look for the other PREPAREs, which is faster than RESOLVE.
    */
   private void requestOutcome(PendingRead read, Intent intent) {
-    long position = read.request.options().position();
+    long position = getBlockingPosition(read.request.options());
     if (!(read.request instanceof Request.Read)
         || !intent.isUndecidedAt(position)
         || !intent.raiseLookupPosition(position)) {
@@ -242,7 +245,8 @@ public final class ReadService {
         Math.min(
             removeDrift(Cluster.MAX_STALENESS_NANOS),
             now - read.arrivalNanoTime + removeDrift(maxStalenessNanos));
-    long proofFloor = state.getProofs().findFloor(now - maxAgeNanos);
+    long statementAgeNanos = removeDrift(read.request.options().statementAgeNanos());
+    long proofFloor = state.getProofs().findFloor(now - maxAgeNanos - statementAgeNanos);
     return proofFloor == FreshnessProofs.NO_PROOF ? proofFloor : Math.max(proofFloor, historyFloor);
   }
 
@@ -250,10 +254,14 @@ public final class ReadService {
     long position = request.options().position();
     switch (request) {
       case Request.Read read -> {
-        RetainedSnapshotReader reader = new RetainedSnapshotReader(state, position);
+        CutReader reader = new CutReader(state, position, read.options().uncertaintyLimit());
         Reply reply = runProgram(read.work(), reader);
-        if (reply instanceof Reply.Rows(Page page, _) && page.continuation() == null) {
-          reply = new Reply.Rows(page, reader.getKeyHashes());
+        if (reader.getRequiredPosition() > position) {
+          reply = new Reply.TooOld(reader.getRequiredPosition());
+        } else if (reply instanceof Reply.Rows rows && rows.page().continuation() == null) {
+          reply =
+              new Reply.Rows(
+                  rows.page(), new Reply.ReadSet(reader.getKeyHashes(), getRecoveryEpoch()));
         } else if (reply instanceof Reply.Rows
             && read.options().maxStalenessNanos() != ReadOptions.UNCHECKED) {
           // Such a transaction may have been acknowledged long ago, yet resolve above this cut.
@@ -280,17 +288,22 @@ public final class ReadService {
     List<Version> versions =
         state.getVersions().findVersionsAbove(knownPosition, MAX_LISTED_CHANGES);
     if (versions == null) {
-      return new Reply.Changes(end, end, floor, List.of());
+      return new Reply.Changes(end, end, floor, getRecoveryEpoch(), List.of());
     }
     return new Reply.Changes(
         knownPosition,
         end,
         floor,
+        getRecoveryEpoch(),
         versions.stream()
             .filter(version -> version.commitPosition() <= end)
             .map(version ->
                 new KeyChange(ByteKey.computeHash(version.write().key()), version.commitPosition()))
             .toList());
+  }
+
+  private long getRecoveryEpoch() {
+    return RecoveryEpoch.fromTerm(state.getApplied().term());
   }
 
   private void requireResolvedThrough(long position) {
@@ -321,6 +334,10 @@ public final class ReadService {
   private void refuseRead(PendingRead read, String cause) {
     freshnessRefusals.increment();
     read.call.fail(ClusterError.NOT_FRESH, "Refused: replica " + context.spec().id() + " " + cause);
+  }
+
+  private static long getBlockingPosition(ReadOptions options) {
+    return Math.max(options.position(), options.uncertaintyLimit());
   }
 
   private static long removeDrift(long nanos) {

@@ -1,6 +1,7 @@
 package io.cellgate.node.state;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.position.PositionClock;
 import io.cellgate.core.shard.Cluster;
@@ -17,6 +18,9 @@ public final class FreshnessProofs {
 
   /** Proofs closer than this are merged, which bounds their number. */
   private static final long RESOLUTION_NANOS = MILLISECONDS.toNanos(10);
+
+  /** How much longer than the staleness bound a proof is kept, for a statement's late reads. */
+  private static final long MAX_STATEMENT_AGE_NANOS = SECONDS.toNanos(5);
 
   private static final class Proof {
     final long nanoTime;
@@ -38,6 +42,9 @@ public final class FreshnessProofs {
   /** Both {@code nanoTime} and {@code floor} ascend. */
   private final Deque<Proof> applied = new ArrayDeque<>();
 
+  /** Those before {@link #applied}, apart from it so that most reads do not step over them. */
+  private final Deque<Proof> expired = new ArrayDeque<>();
+
   private long highestWritePosition;
   private LongSupplier missedNanos = () -> 0;
 
@@ -52,6 +59,9 @@ public final class FreshnessProofs {
   /** Records that the committed entry {@code index} was created after {@code nanoTime}. */
   public void add(long nanoTime, long index) {
     appendProof(unapplied, new Proof(nanoTime, index));
+    while (nanoTime - unapplied.getFirst().nanoTime > Cluster.MAX_STALENESS_NANOS) {
+      unapplied.removeFirst();
+    }
   }
 
   /** Makes the proofs up to {@code appliedIndex} usable. */
@@ -61,12 +71,23 @@ public final class FreshnessProofs {
       proof.initialFloor = highestWritePosition;
       proof.floor = highestWritePosition;
       appendProof(applied, proof);
+      expireProofs(proof.nanoTime - Cluster.MAX_STALENESS_NANOS);
+    }
+  }
+
+  private void expireProofs(long nanoTime) {
+    while (applied.getFirst().nanoTime - nanoTime < 0) {
+      expired.addLast(applied.removeFirst());
+    }
+    while (!expired.isEmpty() && nanoTime - expired.getFirst().nanoTime > MAX_STATEMENT_AGE_NANOS) {
+      expired.removeFirst();
     }
   }
 
   /** Drops the floors, which a state transfer may have skipped a RESOLVE for. */
   void clearApplied() {
     applied.clear();
+    expired.clear();
   }
 
   /** Records an applied commit or PREPARE entry. */
@@ -77,7 +98,12 @@ public final class FreshnessProofs {
   /** Raises every floor that covers the PREPARE: a cut must now cover its commit position. */
   void recordResolvedCommit(long preparePosition, long commitPosition) {
     recordWrite(commitPosition);
-    for (Proof proof : applied.reversed()) {
+    raiseFloors(applied, preparePosition, commitPosition);
+    raiseFloors(expired, preparePosition, commitPosition);
+  }
+
+  private static void raiseFloors(Deque<Proof> proofs, long preparePosition, long commitPosition) {
+    for (Proof proof : proofs.reversed()) {
       // Comparing the raised floor would let overlapping transactions raise it without end.
       if (proof.initialFloor < preparePosition) {
         break;
@@ -91,7 +117,8 @@ public final class FreshnessProofs {
    */
   public long findFloor(long nanoTime) {
     long proofTime = nanoTime + missedNanos.getAsLong();
-    for (Proof proof : applied) {
+    boolean isOld = !expired.isEmpty() && expired.getLast().nanoTime - proofTime >= 0;
+    for (Proof proof : isOld ? expired : applied) {
       if (proof.nanoTime - proofTime >= 0) {
         return proof.floor;
       }
@@ -113,8 +140,5 @@ public final class FreshnessProofs {
       proofs.addLast(last);
     }
     proofs.addLast(proof);
-    while (proof.nanoTime - proofs.getFirst().nanoTime > Cluster.MAX_STALENESS_NANOS) {
-      proofs.removeFirst();
-    }
   }
 }

@@ -27,11 +27,17 @@ final class ChangeIndex {
       long end,
       long freshnessFloor,
       long expiryNanoTime,
-      List<KeyChange> recentChanges) {}
+      long recoveryEpoch,
+      List<KeyChange> recentChanges) {
+    /** A floor above {@code end} can still rise, when a transaction below it is resolved. */
+    boolean provesFreshness(long position) {
+      return position >= freshnessFloor && end >= freshnessFloor;
+    }
+  }
 
   private static final class ShardState {
     final AtomicBoolean refreshing = new AtomicBoolean();
-    volatile Window window = new Window(0, 0, 0, 0, List.of());
+    volatile Window window = new Window(0, 0, 0, 0, 0, List.of());
 
     /** Since the last refresh. Unsynchronized: a lost update only moves the next refresh. */
     int readCount;
@@ -105,13 +111,19 @@ final class ChangeIndex {
       }
     }
     long start =
-        changes.start() == previous.end()
+        changes.start() == previous.end() && changes.recoveryEpoch() == previous.recoveryEpoch()
             ? Math.min(previous.start(), previous.end())
             : changes.start();
     // Published after the table's updates. The end may be lower than before: the floor holds only
     // where its own replica had no doubt.
     shards.get(shard).window =
-        new Window(start, changes.end(), changes.freshnessFloor(), expiryNanoTime, recentChanges);
+        new Window(
+            start,
+            changes.end(),
+            changes.freshnessFloor(),
+            expiryNanoTime,
+            changes.recoveryEpoch(),
+            recentChanges);
   }
 
   void endRefresh(int shard) {

@@ -42,53 +42,74 @@ public final class ReadCache {
   }
 
   /** Returns the result of {@code request} at the cut {@code position}, or null. */
-  public @Nullable Page find(ShardRequest request, long position) {
+  public Reply.@Nullable Rows find(ShardRequest request, long position) {
     if (!results.accepts(request)) {
       return null;
     }
     int shard = request.shard();
     Window window = changes.getWindow(shard);
     changes.recordRead(shard);
-    if (position > window.end() || !hasValidProof(window)) {
+    boolean hasProof = hasValidProof(shard, window);
+    // A raised cut is ahead of any window, so a refresh for its sake would be wasted.
+    if (!hasProof || (position > window.end() && client.raiseToSiteCut(1) > window.end())) {
       refreshWindow(shard);
-      return null;
     }
-    ByteReader result = position < window.freshnessFloor() ? null : results.find(request);
-    if (result == null) {
+    ByteReader result = hasProof && window.provesFreshness(position) ? results.find(request) : null;
+    if (result == null || result.readVarLong() != window.recoveryEpoch()) {
       return null;
     }
     long resultPosition = result.readLong();
-    if (resultPosition == position) {
-      // The only hit that a key which changes all the time can have.
-      result.skip(result.readByte() * Integer.BYTES);
-      return new Page(result.readRaw(result.getRemaining()), null);
-    }
-    long lowerPosition = Math.min(position, resultPosition);
-    if (lowerPosition < window.start() || resultPosition > window.end()) {
+    int[] keyHashes = new int[result.readByte()];
+    Arrays.setAll(keyHashes, _ -> result.readInt());
+    // An equal position is the only hit that a key which changes all the time can have.
+    if (resultPosition != position
+        && !isUnchanged(shard, window, keyHashes, position, resultPosition)) {
       return null;
     }
-    for (int remaining = result.readByte(); remaining > 0; remaining--) {
-      if (changes.mayHaveChanged(shard, window, result.readInt(), position, resultPosition)) {
-        return null;
-      }
-    }
-    return new Page(result.readRaw(result.getRemaining()), null);
+    return new Reply.Rows(
+        new Page(result.readRaw(result.getRemaining()), null),
+        new Reply.ReadSet(keyHashes, window.recoveryEpoch()));
   }
 
-  public void add(ShardRequest request, long position, Reply.Rows rows) {
-    int[] keyHashes = rows.keyHashes();
+  private boolean isUnchanged(
+      int shard, Window window, int[] keyHashes, long position, long resultPosition) {
+    if (Math.min(position, resultPosition) < window.start()
+        || Math.max(position, resultPosition) > window.end()) {
+      return false;
+    }
+    for (int keyHash : keyHashes) {
+      if (changes.mayHaveChanged(shard, window, keyHash, position, resultPosition)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Stores a replica's result at the cut {@code position}.
+   *
+   * @param isSharedCut whether other reads of these keys will use that cut. If not, a result that
+   *     is ahead of the window would only replace one that they can use
+   */
+  public void add(ShardRequest request, long position, Reply.Rows rows, boolean isSharedCut) {
+    int[] keyHashes = rows.readSet().keyHashes();
+    Window window = changes.getWindow(request.shard());
     if (keyHashes.length == 0
         || !results.accepts(request)
-        || !hasValidProof(changes.getWindow(request.shard()))) {
+        || !hasValidProof(request.shard(), window)
+        || (position > window.end() && !isSharedCut)) {
       return;
     }
-    ByteWriter result = new ByteWriter(256).writeLong(position).writeByte(keyHashes.length);
+    ByteWriter result = new ByteWriter(256).writeVarLong(rows.readSet().recoveryEpoch());
+    result.writeLong(position).writeByte(keyHashes.length);
     Arrays.stream(keyHashes).forEach(result::writeInt);
     results.put(request, result.writeRaw(rows.page().output()).toByteArray());
   }
 
-  private boolean hasValidProof(Window window) {
-    return window.end() > 0 && client.getLoop().nanoTime() - window.expiryNanoTime() < 0;
+  private boolean hasValidProof(int shard, Window window) {
+    return window.end() > 0
+        && window.recoveryEpoch() >= client.getMonitor().getRoute(shard).recoveryEpoch()
+        && client.getLoop().nanoTime() - window.expiryNanoTime() < 0;
   }
 
   private void refreshWindow(int shard) {
@@ -98,7 +119,7 @@ public final class ReadCache {
     long startNanoTime = client.getLoop().nanoTime();
     long knownPosition = changes.getWindow(shard).end();
     ReplicaCall.Target target =
-        new ReplicaCall.Target(client.chooseCut(1), MAX_PROOF_AGE_NANOS, startNanoTime);
+        new ReplicaCall.Target(client.raiseToSiteCut(1), MAX_PROOF_AGE_NANOS, startNanoTime);
     new ReplicaCall(
             client,
             shard,
@@ -108,7 +129,7 @@ public final class ReadCache {
             (reply, _) -> {
               if (reply instanceof Reply.Changes fetched) {
                 changes.addChanges(
-                    shard, fetched, client.chooseCut(1), startNanoTime + PROOF_VALIDITY_NANOS);
+                    shard, fetched, client.raiseToSiteCut(1), startNanoTime + PROOF_VALIDITY_NANOS);
               }
               changes.endRefresh(shard);
             })

@@ -1,5 +1,7 @@
 package io.cellgate.router.cluster;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
@@ -15,6 +17,7 @@ import io.cellgate.router.commit.DirectCommits;
 import io.cellgate.router.commit.OutcomeLookup;
 import io.cellgate.router.commit.PrimaryTransaction;
 import io.cellgate.router.routing.ClusterMonitor;
+import io.cellgate.router.routing.RecentWrites;
 import io.cellgate.router.routing.ShardRoute;
 import io.cellgate.transport.Network;
 import io.cellgate.transport.protocol.Reply;
@@ -43,6 +46,9 @@ public final class ClusterClient implements Cluster {
           ClusterError.OUTCOME_UNKNOWN.getCode(),
           "router_unknown_outcomes_total");
 
+  /** How long a starting router holds its reads back for a strong cut. */
+  private static final long START_ROUND_TIMEOUT_NANOS = SECONDS.toNanos(2);
+
   private final ClusterMonitor monitor;
   private final EventLoop loop;
   private final Map<TransactionId, PrimaryTransaction> transactions = new HashMap<>();
@@ -70,6 +76,12 @@ public final class ClusterClient implements Cluster {
     // Calls to the old primary then move to its successor without the connection's timeout.
     monitor.addFailoverListener(
         (shard, replicaIndex) -> loop.execute(() -> getLinks(shard).getLink(replicaIndex).close()));
+    RecentWrites writes = monitor.getRecentWrites();
+    if (writes.tryClaimStart()) {
+      strongCuts.repeatRound(
+          START_ROUND_TIMEOUT_NANOS,
+          cut -> writes.recordStartCut(cut.position(), cut.isComplete()));
+    }
   }
 
   @Override
@@ -84,7 +96,7 @@ public final class ClusterClient implements Cluster {
 
   @Override
   public void openLongSnapshot(CutOptions options, Callback<ShardSession> callback) {
-    new CutSession(this, options).openLongSnapshot(callback);
+    CutSession.openLongSnapshot(this, options.minPosition(), callback);
   }
 
   @Override
@@ -94,6 +106,11 @@ public final class ClusterClient implements Cluster {
 
   @Override
   public long chooseCut(long minPosition) {
+    return raiseToSiteCut(Math.max(minPosition, monitor.getVisibleWritePosition()));
+  }
+
+  /** Returns the higher of {@code minPosition} and the site cut. */
+  public long raiseToSiteCut(long minPosition) {
     // Before the first reports the site cut is 0, which sessions take for "no cut chosen yet".
     long siteCut = Math.max(monitor.getSiteCut(), monitor.getTopology().getInitialPosition());
     return Math.max(siteCut, minPosition);
@@ -141,6 +158,11 @@ public final class ClusterClient implements Cluster {
   @Override
   public boolean isRecovering() {
     return monitor.isRecovering();
+  }
+
+  @Override
+  public void addDataLossListener(Runnable listener) {
+    monitor.addDataLossListener(() -> loop.execute(listener));
   }
 
   public static DatabaseException createInterruptedError() {

@@ -1,82 +1,122 @@
 package io.cellgate.router.cluster;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
-import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.core.shard.CutOptions;
+import io.cellgate.core.shard.CutOptions.Recency;
+import io.cellgate.core.shard.Footprint;
+import io.cellgate.core.shard.Footprint.Scope;
 import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.ShardSession;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A read-only session on replicas. Its first successful batch fixes the cut for all later ones. */
 final class CutSession implements ShardSession {
-  /** A scan that is unfinished after this retains its shards, before their history moves on. */
-  private static final long RETENTION_DELAY_NANOS = SECONDS.toNanos(1);
+  /** How long a long snapshot waits for every primary to answer. It outlasts a failover. */
+  private static final long SNAPSHOT_ROUND_TIMEOUT_NANOS = SECONDS.toNanos(3);
 
   private final ClusterClient client;
-  private final long minPosition;
+  private final CutOptions options;
   private final long maxStalenessNanos;
+  private final CutPolicy policy;
+  private final CutRetention retention;
   private long position;
   private boolean longSnapshot;
   private boolean closed;
   private @Nullable Callback<?> running;
   private @Nullable ReadListener readListener;
   private @Nullable DatabaseException cacheMissError;
-  private @Nullable SnapshotLease lease;
-  private @Nullable Set<Integer> unfinishedShards;
-  private Cancellable retentionTimer = Cancellable.NONE;
+
+  /** Null until {@link #beginStatement}: each batch is then a statement of its own. */
+  private @Nullable Footprint footprint;
+
+  /** The first batch of the current statement, once it has succeeded. */
+  private ReplicaCall.@Nullable Target statementTarget;
 
   CutSession(ClusterClient client, CutOptions options) {
     this.client = client;
-    this.minPosition = options.minPosition();
+    this.options = options;
     this.maxStalenessNanos = Math.min(options.maxStalenessNanos(), Cluster.MAX_STALENESS_NANOS);
+    this.policy = CutPolicy.create(client, options.recency());
+    this.retention = new CutRetention(client);
   }
 
-  /** Fixes the cut by retaining it on every shard. Freshness is checked now and never again. */
-  void openLongSnapshot(Callback<ShardSession> callback) {
+  /** Opens a session at a strong cut that is retained on every shard, and never checked again. */
+  static void openLongSnapshot(
+      ClusterClient client, long minPosition, Callback<ShardSession> callback) {
+    client
+        .getStrongCuts()
+        .repeatRound(
+            SNAPSHOT_ROUND_TIMEOUT_NANOS,
+            cut -> {
+              // If a primary is out of reach, the replicas prove that the cut has no staleness.
+              CutOptions options =
+                  new CutOptions(
+                      Math.max(minPosition, cut.position()),
+                      cut.isComplete() ? Cluster.MAX_STALENESS_NANOS : 0);
+              new CutSession(client, options).retainAllShards(callback);
+            });
+  }
+
+  private void retainAllShards(Callback<ShardSession> callback) {
     longSnapshot = true;
-    runBatch(
-        (target, onReplies) -> {
-          releaseSnapshot();
-          SnapshotLease cut = new SnapshotLease(client);
-          lease = cut;
-          ReplyCollector.collect(
-              client.getShardCount(),
-              (shard, onReply) -> cut.retain(shard, target, onReply),
-              onReplies);
-        },
-        _ -> this,
-        Callback.of(
+    new Batch<>(
+        List.of(),
+        Callback.<ShardSession>of(
             callback::onSuccess,
             error -> {
               close();
               callback.onFailure(error);
-            }));
+            })) {
+      @Override
+      void send(ReplicaCall.Target target, Consumer<List<Reply>> onReplies) {
+        retention.retainAllShards(target, onReplies);
+      }
+
+      @Override
+      ShardSession createResult(List<Reply> replies, ReplicaCall.Target target) {
+        return CutSession.this;
+      }
+    }.start();
+  }
+
+  @Override
+  public void beginStatement(Footprint newFootprint) {
+    footprint = newFootprint;
+    statementTarget = null;
+    retention.endStatement();
   }
 
   @Override
   public void execute(List<ShardRequest> requests, Callback<List<Page>> callback) {
-    runBatch(
-        (target, onReplies) ->
-            ReplyCollector.collect(
-                requests.size(),
-                (index, onReply) -> sendRequest(requests.get(index), target, onReply),
-                onReplies),
-        replies -> trackScans(requests, ReplyCollector.getPages(replies, requests.size())),
-        callback);
+    new Batch<>(requests, callback) {
+      @Override
+      void send(ReplicaCall.Target target, Consumer<List<Reply>> onReplies) {
+        ReplyCollector.collect(
+            requests.size(),
+            (index, onReply) -> sendRequest(requests.get(index), target, onReply),
+            onReplies);
+      }
+
+      @Override
+      List<Page> createResult(List<Reply> replies, ReplicaCall.Target target) {
+        List<Page> pages = ReplyCollector.getPages(replies, requests.size());
+        if (!longSnapshot) {
+          trackStatement(target);
+          retention.trackScans(requests, pages, position);
+        }
+        return pages;
+      }
+    }.start();
   }
 
   @Override
@@ -97,8 +137,7 @@ final class CutSession implements ShardSession {
   @Override
   public void close() {
     closed = true;
-    retentionTimer.cancel();
-    releaseSnapshot();
+    retention.release();
     Callback<?> interrupted = running;
     running = null;
     if (interrupted != null) {
@@ -106,66 +145,101 @@ final class CutSession implements ShardSession {
     }
   }
 
-  /** Sends all requests of a batch at one cut. */
-  @FunctionalInterface
-  private interface BatchSender {
-    void send(ReplicaCall.Target target, Consumer<List<Reply>> onReplies);
-  }
-
-  private <T> void runBatch(
-      BatchSender sender, Function<List<Reply>, T> toResult, Callback<T> callback) {
-    if (closed) {
-      callback.onFailure(ClusterClient.createInterruptedError());
-      return;
+  private void trackStatement(ReplicaCall.Target target) {
+    if (footprint != null && statementTarget == null) {
+      statementTarget = target;
+      if (footprint.scope() == Scope.CLUSTER) {
+        retention.trackStatement(target);
+      }
     }
-    running = callback;
-    long cut = position == 0 ? client.chooseCut(minPosition) : position;
-    runAttempt(
-        new ReplicaCall.Target(cut, maxStalenessNanos, client.getLoop().nanoTime()),
-        sender,
-        toResult,
-        callback);
   }
 
-  private <T> void runAttempt(
-      ReplicaCall.Target target,
-      BatchSender sender,
-      Function<List<Reply>, T> toResult,
-      Callback<T> callback) {
-    sender.send(
-        target,
-        replies -> {
-          if (closed) {
-            return;
-          }
-          DatabaseException error = ReplyCollector.findError(replies);
-          long requiredPosition = ReplyCollector.findRequiredPosition(replies);
-          if (error == null && requiredPosition > 0) {
-            if (position == 0
-                && client.getLoop().nanoTime() - target.startNanoTime()
-                    < ReplicaCall.TIMEOUT_NANOS) {
-              runAttempt(
-                  new ReplicaCall.Target(
-                      client.chooseCut(requiredPosition),
-                      maxStalenessNanos,
-                      target.startNanoTime()),
-                  sender,
-                  toResult,
-                  callback);
-              return;
-            }
-            error =
-                ClusterError.NOT_FRESH.toException(
-                    "Refused: the transaction's cut is older than max_staleness; restart it, or use START TRANSACTION WITH CONSISTENT SNAPSHOT");
-          }
-          running = null;
-          if (error == null) {
-            position = target.position();
-            callback.onSuccess(toResult.apply(replies));
-          } else {
-            callback.onFailure(client.recordFailure(error));
-          }
-        });
+  /** Requests that run at one cut. Until the cut is fixed, they run again where it must move. */
+  private abstract class Batch<T> {
+    private final List<ShardRequest> requests;
+    private final Callback<T> callback;
+    private final long startNanoTime = client.getLoop().nanoTime();
+    private Scope scope =
+        footprint != null && options.isSingleStatement() ? footprint.scope() : Scope.CLUSTER;
+
+    Batch(List<ShardRequest> requests, Callback<T> callback) {
+      this.requests = requests;
+      this.callback = callback;
+    }
+
+    abstract void send(ReplicaCall.Target target, Consumer<List<Reply>> onReplies);
+
+    abstract T createResult(List<Reply> replies, ReplicaCall.Target target);
+
+    final void start() {
+      if (closed) {
+        callback.onFailure(ClusterClient.createInterruptedError());
+        return;
+      }
+      running = callback;
+      if (position == 0) {
+        policy.findMinPosition(requests, scope, this::runAtOrAbove);
+      } else {
+        runAttempt(position);
+      }
+    }
+
+    private void runAtOrAbove(long minPosition) {
+      if (!closed) {
+        runAttempt(client.raiseToSiteCut(Math.max(minPosition, options.minPosition())));
+      }
+    }
+
+    private void runAttempt(long cut) {
+      long statementAgeNanos =
+          statementTarget == null ? 0 : startNanoTime - statementTarget.startNanoTime();
+      ReplicaCall.Target target =
+          new ReplicaCall.Target(cut, maxStalenessNanos, startNanoTime, statementAgeNanos, 0);
+      send(target, replies -> checkReplies(replies, target));
+    }
+
+    private void checkReplies(List<Reply> replies, ReplicaCall.Target target) {
+      if (closed) {
+        return;
+      }
+      DatabaseException error = ReplyCollector.findError(replies);
+      long requiredPosition = ReplyCollector.findRequiredPosition(replies);
+      if (error != null) {
+        fail(error);
+      } else if (requiredPosition > 0) {
+        if (position == 0
+            && client.getLoop().nanoTime() - startNanoTime < ReplicaCall.TIMEOUT_NANOS) {
+          runAtOrAbove(requiredPosition);
+        } else {
+          fail(createOldCutError());
+        }
+      } else if (position == 0 && widenScope(replies, target.position())) {
+        policy.findMinPosition(
+            requests, scope, found -> runAtOrAbove(Math.max(found, target.position())));
+      } else {
+        running = null;
+        position = target.position();
+        callback.onSuccess(createResult(replies, target));
+      }
+    }
+
+    private boolean widenScope(List<Reply> replies, long cut) {
+      Scope previous = scope;
+      scope = policy.checkScope(requests, replies, scope, cut);
+      return scope != previous;
+    }
+
+    private void fail(DatabaseException error) {
+      running = null;
+      callback.onFailure(client.recordFailure(error));
+    }
+  }
+
+  private DatabaseException createOldCutError() {
+    return ClusterError.NOT_FRESH.toException(
+        "Refused: the transaction's cut is older than max_staleness"
+            + (options.recency() == Recency.STRONG ? ", or lacks a write of a failover" : "")
+            + "; restart it, or use START TRANSACTION WITH CONSISTENT SNAPSHOT");
   }
 
   private void sendRequest(
@@ -173,14 +247,15 @@ final class CutSession implements ShardSession {
     boolean cacheable =
         request.continuation() == null
             && !longSnapshot
-            && maxStalenessNanos == Cluster.MAX_STALENESS_NANOS;
-    Page cached = cacheable ? client.getReadCache().find(request, target.position()) : null;
+            && maxStalenessNanos == Cluster.MAX_STALENESS_NANOS
+            && options.recency() != Recency.STRONG;
+    Reply.Rows cached = cacheable ? client.getReadCache().find(request, target.position()) : null;
     if (cached != null) {
       client.getMetrics().cachedReads().increment();
       if (readListener != null) {
         readListener.onRead(request.shard(), "cache", target.position());
       }
-      callback.accept(new Reply.Rows(cached));
+      callback.accept(cached);
       return;
     }
     if (cacheMissError != null && position == 0) {
@@ -191,7 +266,9 @@ final class CutSession implements ShardSession {
         (reply, replicaIndex) -> {
           if (reply instanceof Reply.Rows rows) {
             if (cacheable) {
-              client.getReadCache().add(request, target.position(), rows);
+              client
+                  .getReadCache()
+                  .add(request, target.position(), rows, options.isSingleStatement());
             }
             client.recordRead(request.shard(), replicaIndex);
             if (readListener != null) {
@@ -203,62 +280,34 @@ final class CutSession implements ShardSession {
           }
           callback.accept(reply);
         };
-    boolean checked = request.continuation() == null && !longSnapshot;
-    if (!checked && lease != null && lease.hasShard(request.shard())) {
-      lease.read(request, listener);
+    policy.findUncertaintyLimit(
+        request.shard(),
+        limit -> readShard(request, target.withUncertaintyLimit(limit), listener),
+        callback);
+  }
+
+  private void readShard(
+      ShardRequest request, ReplicaCall.Target target, ReplicaCall.Listener listener) {
+    boolean checked =
+        request.continuation() == null
+            && !longSnapshot
+            && !retention.isCheckedForStatement(request.shard());
+    // A retained snapshot has no versions above the cut, which the uncertainty check needs.
+    if (!checked && target.uncertaintyLimit() == 0 && retention.tryRead(request, listener)) {
+      return;
+    }
+    ReplicaCall call =
+        new ReplicaCall(
+            client,
+            request.shard(),
+            checked ? target : target.withoutFreshnessCheck(),
+            0,
+            readOptions -> new Request.Read(readOptions, request),
+            listener);
+    if (position == 0) {
+      call.start();
     } else {
-      ReplicaCall call =
-          new ReplicaCall(
-              client,
-              request.shard(),
-              checked ? target : target.withoutFreshnessCheck(),
-              0,
-              options -> new Request.Read(options, request),
-              listener);
-      if (position == 0) {
-        call.start();
-      } else {
-        call.startAtFixedCut();
-      }
-    }
-  }
-
-  private List<Page> trackScans(List<ShardRequest> requests, List<Page> pages) {
-    for (int index = 0; index < pages.size() && !longSnapshot; index++) {
-      if (pages.get(index).continuation() != null) {
-        if (unfinishedShards == null) {
-          unfinishedShards = new TreeSet<>();
-          retentionTimer =
-              client.getLoop().schedule(RETENTION_DELAY_NANOS, this::retainUnfinishedShards);
-        }
-        unfinishedShards.add(requests.get(index).shard());
-      } else if (unfinishedShards != null) {
-        unfinishedShards.remove(requests.get(index).shard());
-      }
-    }
-    return pages;
-  }
-
-  private void retainUnfinishedShards() {
-    ReplicaCall.Target target =
-        new ReplicaCall.Target(
-            position, Request.ReadOptions.UNCHECKED, client.getLoop().nanoTime());
-    for (int shard : requireNonNull(unfinishedShards)) {
-      if (lease == null) {
-        lease = new SnapshotLease(client);
-      }
-      if (!lease.hasShard(shard)) {
-        // If this fails, the scan goes on until the history ends, and is then refused.
-        lease.retain(shard, target, _ -> {});
-      }
-    }
-    unfinishedShards = null;
-  }
-
-  private void releaseSnapshot() {
-    if (lease != null) {
-      lease.release();
-      lease = null;
+      call.startAtFixedCut();
     }
   }
 }

@@ -28,10 +28,26 @@ public final class ReplicaCall {
   /** A hedge goes to another site only after this, since the answer costs a round trip anyway. */
   private static final long REMOTE_HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(150);
 
-  /** The cut of a batch, its staleness bound and the time at which the batch began. */
-  public record Target(long position, long maxStalenessNanos, long startNanoTime) {
+  /** The {@link Request.ReadOptions} of a batch, and the time at which the batch began. */
+  public record Target(
+      long position,
+      long maxStalenessNanos,
+      long startNanoTime,
+      long statementAgeNanos,
+      long uncertaintyLimit) {
+    public Target(long position, long maxStalenessNanos, long startNanoTime) {
+      this(position, maxStalenessNanos, startNanoTime, 0, 0);
+    }
+
     Target withoutFreshnessCheck() {
-      return new Target(position, Request.ReadOptions.UNCHECKED, startNanoTime);
+      return new Target(
+          position, Request.ReadOptions.UNCHECKED, startNanoTime, 0, uncertaintyLimit);
+    }
+
+    Target withUncertaintyLimit(long limit) {
+      return limit == uncertaintyLimit
+          ? this
+          : new Target(position, maxStalenessNanos, startNanoTime, statementAgeNanos, limit);
     }
   }
 
@@ -164,7 +180,11 @@ public final class ReplicaCall {
             : target.maxStalenessNanos() + elapsedNanos;
     Request.ReadOptions options =
         new Request.ReadOptions(
-            target.position(), maxStalenessNanos, Math.max(0, TIMEOUT_NANOS - elapsedNanos));
+            target.position(),
+            maxStalenessNanos,
+            Math.max(0, TIMEOUT_NANOS - elapsedNanos),
+            target.statementAgeNanos(),
+            target.uncertaintyLimit());
     links
         .getLink(replicaIndex)
         .call(createRequest.apply(options), reply -> onReply(reply, replicaIndex));

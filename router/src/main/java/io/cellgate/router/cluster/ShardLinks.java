@@ -60,10 +60,7 @@ public final class ShardLinks {
   /** Like {@link #findPrimary}, but null if the primary has stopped reporting. */
   @Nullable NodeLink findResponsivePrimary() {
     ShardRoute route = monitor.getRoute(shard);
-    int primaryIndex = route.primaryIndex();
-    return primaryIndex < 0 || route.getRank(primaryIndex, 0) == Rank.UNRESPONSIVE
-        ? null
-        : links.get(primaryIndex);
+    return route.hasResponsivePrimary() ? links.get(route.primaryIndex()) : null;
   }
 
   Rank getRank(int replicaIndex, long position) {

@@ -24,29 +24,33 @@ public final class StrongCuts {
   /** A round ends without the shards that have not answered by then. */
   private static final long ROUND_TIMEOUT_NANOS = MILLISECONDS.toNanos(600);
 
+  private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(20);
   private static final long MIN_REQUEST_INTERVAL_NANOS = MILLISECONDS.toNanos(2);
 
-  /** Limits a loop to 5,000 overlapping requests per second, whatever the number of shards. */
-  private static final long REQUEST_INTERVAL_NANOS_PER_SHARD = MICROSECONDS.toNanos(200);
+  /** Limits a loop's rounds to all shards to 5,000 requests per second. */
+  private static final long ROUND_INTERVAL_NANOS_PER_SHARD = MICROSECONDS.toNanos(200);
 
   private final ClusterClient client;
   private final EventLoop loop;
   private final List<Integer> allShards;
   private final List<ShardQueue> queues;
-  private final long requestIntervalNanos;
+  private List<Consumer<StrongCut>> fullRoundCallbacks = new ArrayList<>();
+  private long nextFullRoundNanoTime;
 
   StrongCuts(ClusterClient client) {
     this.client = client;
     this.loop = client.getLoop();
     this.allShards = IntStream.range(0, client.getShardCount()).boxed().toList();
     this.queues = allShards.stream().map(ShardQueue::new).toList();
-    this.requestIntervalNanos =
-        Math.max(MIN_REQUEST_INTERVAL_NANOS, allShards.size() * REQUEST_INTERVAL_NANOS_PER_SHARD);
+    this.nextFullRoundNanoTime = loop.nanoTime();
   }
 
   /** Starts a round to all shards. It never fails, and {@code callback} runs once and later. */
   public void startRound(Consumer<StrongCut> callback) {
-    startRound(allShards, callback);
+    fullRoundCallbacks.add(callback);
+    if (fullRoundCallbacks.size() == 1) {
+      loop.schedule(Math.max(0, nextFullRoundNanoTime - loop.nanoTime()), this::startFullRound);
+    }
   }
 
   /** Starts a round to {@code shards}, which are distinct and at least one. */
@@ -55,12 +59,55 @@ public final class StrongCuts {
     shards.forEach(shard -> queues.get(shard).addRound(round));
   }
 
+  /**
+   * Like {@link #startRound(Consumer)}, but asks missing shards again until {@code timeoutNanos}.
+   */
+  void repeatRound(long timeoutNanos, Consumer<StrongCut> callback) {
+    long deadlineNanoTime = loop.nanoTime() + timeoutNanos;
+    startRound(cut -> askMissingShards(allShards, cut.limitByShard(), deadlineNanoTime, callback));
+  }
+
+  /** Asks the primary of {@code shard} until it answers, or {@code timeoutNanos} has passed. */
+  void askShard(int shard, long timeoutNanos, Consumer<StrongCut> callback) {
+    askMissingShards(List.of(shard), Map.of(), loop.nanoTime() + timeoutNanos, callback);
+  }
+
+  private void askMissingShards(
+      List<Integer> shards,
+      Map<Integer, Long> answers,
+      long deadlineNanoTime,
+      Consumer<StrongCut> callback) {
+    List<Integer> missing = shards.stream().filter(shard -> !answers.containsKey(shard)).toList();
+    if (missing.isEmpty() || loop.nanoTime() - deadlineNanoTime >= 0) {
+      callback.accept(createCut(answers));
+      return;
+    }
+    Consumer<StrongCut> onCut =
+        cut -> {
+          Map<Integer, Long> merged = new HashMap<>(answers);
+          merged.putAll(cut.limitByShard());
+          askMissingShards(missing, merged, deadlineNanoTime, callback);
+        };
+    loop.schedule(RETRY_DELAY_NANOS, () -> startRound(missing, onCut));
+  }
+
+  private void startFullRound() {
+    List<Consumer<StrongCut>> callbacks = fullRoundCallbacks;
+    fullRoundCallbacks = new ArrayList<>();
+    nextFullRoundNanoTime = loop.nanoTime() + allShards.size() * ROUND_INTERVAL_NANOS_PER_SHARD;
+    startRound(allShards, cut -> callbacks.forEach(callback -> callback.accept(cut)));
+  }
+
+  private StrongCut createCut(Map<Integer, Long> limitByShard) {
+    long position = limitByShard.values().stream().reduce(0L, Math::max);
+    return new StrongCut(position, limitByShard.size() == allShards.size(), limitByShard);
+  }
+
   private final class Round {
     private final Consumer<StrongCut> callback;
     private final Map<Integer, Long> limitByShard = new HashMap<>();
     private final Cancellable timer = loop.schedule(ROUND_TIMEOUT_NANOS, this::finishRound);
     private int missingCount;
-    private long position;
 
     Round(int shardCount, Consumer<StrongCut> callback) {
       this.missingCount = shardCount;
@@ -73,7 +120,6 @@ public final class StrongCuts {
       }
       if (reply instanceof Reply.LastPosition(long limit)) {
         limitByShard.put(shard, limit);
-        position = Math.max(position, limit);
       }
       if (--missingCount == 0) {
         timer.cancel();
@@ -83,8 +129,7 @@ public final class StrongCuts {
 
     private void finishRound() {
       missingCount = 0;
-      callback.accept(
-          new StrongCut(position, limitByShard.size() == allShards.size(), limitByShard));
+      callback.accept(createCut(limitByShard));
     }
   }
 
@@ -104,7 +149,7 @@ public final class StrongCuts {
       if (rounds.size() > 1) {
         return;
       }
-      long delayNanos = lastSendNanoTime + requestIntervalNanos - loop.nanoTime();
+      long delayNanos = lastSendNanoTime + MIN_REQUEST_INTERVAL_NANOS - loop.nanoTime();
       if (outstandingCount > 0 && delayNanos > 0) {
         loop.schedule(delayNanos, this::sendRequest);
       } else {

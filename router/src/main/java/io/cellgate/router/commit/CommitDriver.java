@@ -10,6 +10,7 @@ import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.router.cluster.ClusterClient;
+import io.cellgate.router.routing.RecentWrites;
 import io.cellgate.transport.protocol.NodeLink;
 import io.cellgate.transport.protocol.PrepareVotes;
 import io.cellgate.transport.protocol.Reply;
@@ -37,6 +38,7 @@ final class CommitDriver {
   private final List<Integer> shards;
   private final PrepareVotes votes;
   private final Map<Integer, NodeLink> outstanding = new HashMap<>();
+  private final Map<Integer, int @Nullable []> keyHashesByShard = new HashMap<>();
   private final long startNanoTime;
   private @Nullable Callback<Outcome> callback;
   private @Nullable DatabaseException rejection;
@@ -100,6 +102,7 @@ final class CommitDriver {
           outstanding.remove(shard, link);
           if (reply instanceof Outcome outcome) {
             votes.record(shard, outcome);
+            keyHashesByShard.put(shard, outcome.keyHashes());
           } else if (reply instanceof Reply.Failed(DatabaseException error)) {
             rejection = error;
           }
@@ -119,6 +122,9 @@ final class CommitDriver {
     timer.cancel();
     switch (decision.state()) {
       case COMMITTED -> {
+        RecentWrites writes = client.getMonitor().getRecentWrites();
+        shards.forEach(
+            shard -> writes.recordCommit(shard, decision.position(), keyHashesByShard.get(shard)));
         scheduleResolve(decision.position());
         finished.onSuccess(decision);
       }

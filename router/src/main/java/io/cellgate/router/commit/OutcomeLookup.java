@@ -48,7 +48,7 @@ public final class OutcomeLookup {
       return;
     }
     votes.record(shard, outcome);
-    if (votes.getDecision() instanceof Outcome(Outcome.State state, long commitPosition, _)
+    if (votes.getDecision() instanceof Outcome(Outcome.State state, long commitPosition, _, _)
         && state == Outcome.State.COMMITTED) {
       client.getMonitor().getCounters().getCounter("router_commits_looked_up_total").increment();
       List<NodeSpec> replicas = client.getMonitor().getTopology().getReplicas(inDoubt.shard());

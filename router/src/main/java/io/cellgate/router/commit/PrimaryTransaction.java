@@ -319,6 +319,10 @@ public final class PrimaryTransaction implements Transaction {
       }
       if (reply instanceof Outcome outcome) {
         snapshot = outcome.position();
+        client
+            .getMonitor()
+            .getRecentWrites()
+            .recordCommit(participant.shard, snapshot, outcome.keyHashes());
         client.getMetrics().getCommits(false).increment();
         return new Reply.Rows(new Page(outcome.output(), null));
       }

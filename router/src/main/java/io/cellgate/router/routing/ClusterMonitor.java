@@ -48,13 +48,26 @@ public final class ClusterMonitor {
   private final int[] replicaIndexByNode;
   private final @Nullable SiteTracker tracker;
   private final List<FailoverListener> failoverListeners = new CopyOnWriteArrayList<>();
+  private final List<Runnable> dataLossListeners = new CopyOnWriteArrayList<>();
   private final RecoveryDetector recoveryDetector;
   private final CutDelayLog delayLog = new CutDelayLog();
+  private final RecentWrites recentWrites;
   private long updateCount;
   private long lastUpdateNanoTime;
   private long firstReportNanoTime;
   private volatile List<ShardRoute> routes;
   private volatile long siteCut;
+  private volatile long lowestClosedPosition;
+  private volatile long failoverLimit = Long.MAX_VALUE;
+
+  /**
+   * Off by default. When on, a read waits until every shard has closed a write before it raises its
+   * cut there, so no read stalls behind a shard that has just failed. Without a fault, reads of
+   * just-written keys then wait for the slowest shard. Turn it on if latency in a failover matters
+   * more than latency otherwise. See journal/read-your-writes.md.
+   */
+  private volatile boolean isRaisingWhenClosed = Boolean.getBoolean("cellgate.raiseWhenClosed");
+
   private volatile boolean hasAllReports;
   private volatile boolean isRecovering;
   private volatile long resolveDelayNanos;
@@ -81,6 +94,7 @@ public final class ClusterMonitor {
             .mapToInt(node -> topology.getReplicas(node.shard()).indexOf(node))
             .toArray();
     this.routes = computeRoutes();
+    this.recentWrites = new RecentWrites(shards.size());
     this.recoveryDetector = new RecoveryDetector(topology, spec.site(), loop.nanoTime());
     this.tracker =
         topology.getTrackers(spec.site()).contains(spec)
@@ -128,6 +142,11 @@ public final class ClusterMonitor {
     failoverListeners.add(listener);
   }
 
+  /** Runs {@code listener} on the monitor's loop whenever a shard's recovery epoch rises. */
+  public void addDataLossListener(Runnable listener) {
+    dataLossListeners.add(listener);
+  }
+
   public long getResolveDelayNanos() {
     return resolveDelayNanos;
   }
@@ -135,6 +154,36 @@ public final class ClusterMonitor {
   /** Returns the highest cut that this site reads without waiting. It never decreases. */
   public long getSiteCut() {
     return siteCut;
+  }
+
+  public RecentWrites getRecentWrites() {
+    return recentWrites;
+  }
+
+  /** Returns the position through which a read that begins now must see this router's writes. */
+  public long getVisibleWritePosition() {
+    return Math.min(recentWrites.getHighestPosition(), failoverLimit);
+  }
+
+  /**
+   * Returns the highest cut that no shard in a failover would stall, or {@link Long#MAX_VALUE}. A
+   * shard that the site cut has left behind does not count.
+   */
+  public long getFailoverLimit() {
+    return failoverLimit;
+  }
+
+  /** Returns a position that every shard in the site cut has closed. */
+  public long getLowestClosedPosition() {
+    return lowestClosedPosition;
+  }
+
+  public boolean isRaisingWhenClosed() {
+    return isRaisingWhenClosed;
+  }
+
+  public void setRaisingWhenClosed(boolean isEnabled) {
+    isRaisingWhenClosed = isEnabled;
   }
 
   /** Returns whether reports have arrived for so long that every running replica has sent one. */
@@ -181,10 +230,13 @@ public final class ClusterMonitor {
   private void updateRoutes() {
     loop.schedule(UPDATE_INTERVAL_NANOS, this::updateRoutes);
     updateHasAllReports();
+    List<ShardRoute> previousRoutes = routes;
     routes = computeRoutes();
     siteCut = computeSiteCut();
+    updateWriteLimits();
     isRecovering = recoveryDetector.checkRecovery(routes, loop.nanoTime());
     reportFailovers();
+    reportDataLoss(previousRoutes);
     if (tracker != null) {
       tracker.publish();
       if (updateCount++ % UPDATES_PER_BROADCAST == 0) {
@@ -207,6 +259,22 @@ public final class ClusterMonitor {
     hasAllReports = now - firstReportNanoTime >= FIRST_REPORTS_NANOS;
   }
 
+  private void updateWriteLimits() {
+    long lowestClosed = Long.MAX_VALUE;
+    long limit = Long.MAX_VALUE;
+    for (int shard = 0; shard < shards.size(); shard++) {
+      ShardHealth health = shards.get(shard);
+      // Updates are counted, not time, so that a pause of this process is not taken for a failover.
+      boolean isInFailover = health.checkFailover(getRoute(shard), UPDATE_INTERVAL_NANOS);
+      if (health.getClosedPosition() >= siteCut) {
+        lowestClosed = Math.min(lowestClosed, health.getClosedPosition());
+        limit = isInFailover ? Math.min(limit, health.getClosedPosition()) : limit;
+      }
+    }
+    lowestClosedPosition = lowestClosed;
+    failoverLimit = limit;
+  }
+
   private void reportFailovers() {
     long now = loop.nanoTime();
     for (int shard = 0; shard < shards.size(); shard++) {
@@ -216,6 +284,14 @@ public final class ClusterMonitor {
           listener.onPrimaryReplaced(shard, replicaIndex);
         }
       }
+    }
+  }
+
+  private void reportDataLoss(List<ShardRoute> previousRoutes) {
+    if (IntStream.range(0, shards.size())
+        .anyMatch(
+            shard -> getRoute(shard).recoveryEpoch() > previousRoutes.get(shard).recoveryEpoch())) {
+      dataLossListeners.forEach(Runnable::run);
     }
   }
 

@@ -25,6 +25,14 @@ final class ShardHealth {
    */
   private static final long ONLY_REPLICA_PRIMARY_GRACE_NANOS = SECONDS.toNanos(5);
 
+  /**
+   * Two idle intervals. A primary that only looks silent, as its tracker is down, advances more.
+   */
+  private static final long FAILOVER_STALL_NANOS = MILLISECONDS.toNanos(200);
+
+  /** A primary that reports but has lost its quorum is about to be replaced after this. */
+  private static final long QUORUM_STALL_NANOS = SECONDS.toNanos(1);
+
   private static final class ReplicaState {
     final boolean local;
     ReplicaReport report = ReplicaReport.DOWN;
@@ -47,6 +55,10 @@ final class ShardHealth {
   private long closedPosition;
   private long resolvedPosition;
   private long resolvedOnAnyReplica;
+  private long recoveryEpoch;
+  private long lastAdvancedPosition;
+  private long stallNanos;
+  private boolean isInFailover;
 
   ShardHealth(List<NodeSpec> specs, String site, long nanoTime) {
     replicas =
@@ -56,6 +68,7 @@ final class ShardHealth {
 
   void record(int replicaIndex, ReplicaReport report, long nanoTime) {
     ReplicaState replica = replicas.get(replicaIndex);
+    recoveryEpoch = Math.max(recoveryEpoch, report.recoveryEpoch());
     // With two trackers, the slower one repeats older reports, or has lost its own connection.
     if (report.closedPosition() < replica.report.closedPosition()
         && nanoTime - replica.reportNanoTime < LAG_GRACE_NANOS) {
@@ -80,6 +93,25 @@ final class ShardHealth {
 
   long getResolvedOnAnyReplica() {
     return resolvedOnAnyReplica;
+  }
+
+  /**
+   * Returns whether the closed position has stopped for lack of a primary. That lasts until it
+   * advances again.
+   *
+   * @param elapsedNanos since the previous call
+   */
+  boolean checkFailover(ShardRoute route, long elapsedNanos) {
+    if (closedPosition > lastAdvancedPosition) {
+      lastAdvancedPosition = closedPosition;
+      stallNanos = 0;
+      isInFailover = false;
+    } else {
+      stallNanos += elapsedNanos;
+      isInFailover |=
+          stallNanos >= (route.hasResponsivePrimary() ? QUORUM_STALL_NANOS : FAILOVER_STALL_NANOS);
+    }
+    return isInFailover;
   }
 
   ShardRoute computeRoute(long now) {
@@ -116,7 +148,9 @@ final class ShardHealth {
       updatePositions(ranked, Rank.REMOTE_PRIMARY);
     }
     return new ShardRoute(
-        primaryIndex >= 0 && isDown(replicas.get(primaryIndex), now) ? -1 : primaryIndex, ranked);
+        primaryIndex >= 0 && isDown(replicas.get(primaryIndex), now) ? -1 : primaryIndex,
+        ranked,
+        recoveryEpoch);
   }
 
   /**

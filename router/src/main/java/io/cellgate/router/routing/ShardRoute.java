@@ -6,8 +6,9 @@ import java.util.List;
  * Where one shard's requests should go, as seen from this router's site. Immutable.
  *
  * @param primaryIndex an index into {@code replicas}, or -1
+ * @param recoveryEpoch the highest that a replica has reported
  */
-public record ShardRoute(int primaryIndex, List<Replica> replicas) {
+public record ShardRoute(int primaryIndex, List<Replica> replicas, long recoveryEpoch) {
   /** What a read at some cut would cost on a replica, best first. */
   public enum Rank {
     LOCAL_REPLICA,
@@ -32,6 +33,11 @@ public record ShardRoute(int primaryIndex, List<Replica> replicas) {
   /** A replica's rank for cuts up to {@code closedPosition}, and for those above it. */
   public record Replica(long closedPosition, Rank rankIfReached, Rank rankIfBehind) {
     public static final Replica UNUSABLE = new Replica(0, Rank.UNUSABLE, Rank.UNUSABLE);
+  }
+
+  /** Returns whether a primary is known, and has not stopped reporting. */
+  public boolean hasResponsivePrimary() {
+    return primaryIndex >= 0 && replicas.get(primaryIndex).rankIfBehind() != Rank.UNRESPONSIVE;
   }
 
   public Rank getRank(int replicaIndex, long position) {

@@ -223,7 +223,7 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
     columns = compiled.columns();
     Plan.Access access = compiled.plan().getAccess();
     ShardSession session =
-        access == Plan.Access.ROUTER ? null : transaction.beginStatement(access, catalog);
+        access == Plan.Access.ROUTER ? null : transaction.beginStatement(compiled.plan(), catalog);
     usesShards = session != null;
     boolean commits = usesShards && transaction.isCommittedByStatement();
     ExecutionContext context = new ExecutionContext(state, session, commits, parameters);

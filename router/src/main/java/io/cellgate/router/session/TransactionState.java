@@ -5,7 +5,6 @@ import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.core.shard.CutOptions;
-import io.cellgate.core.shard.Footprint;
 import io.cellgate.core.shard.ShardSession;
 import io.cellgate.core.shard.Transaction;
 import io.cellgate.core.shard.TransactionOptions;
@@ -14,6 +13,7 @@ import io.cellgate.router.variables.SessionSettings;
 import io.cellgate.sql.ast.AccessLevel;
 import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.CatalogReader;
+import io.cellgate.sql.plan.Footprints;
 import io.cellgate.sql.plan.Plan;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
@@ -195,7 +195,8 @@ public final class TransactionState {
   }
 
   /** Returns the session for a statement that was planned with {@code catalog}. */
-  ShardSession beginStatement(Plan.Access access, Catalog catalog) {
+  ShardSession beginStatement(Plan plan, Catalog catalog) {
+    Plan.Access access = plan.getAccess();
     boolean writes = access != Plan.Access.READ;
     isQuery = access != Plan.Access.WRITE;
     joinTransaction();
@@ -209,7 +210,7 @@ public final class TransactionState {
     }
     state.countStatement(transaction != null);
     hasWritten |= access == Plan.Access.WRITE;
-    current.beginStatement(writes ? Footprint.LOCK : Footprint.READ);
+    current.beginStatement(Footprints.findFootprint(plan));
     if (transaction != null) {
       statementSavepoint = transaction.createSavepoint();
     }
@@ -396,7 +397,10 @@ public final class TransactionState {
       savepoints.setStartId(transaction.createSavepoint());
       return attachSession(transaction);
     }
-    ShardSession cut = cluster.openCut(new CutOptions(minPosition, settings.maxStalenessNanos));
+    ShardSession cut =
+        cluster.openCut(
+            new CutOptions(
+                minPosition, settings.maxStalenessNanos, settings.replicaRecency, !isOpen()));
     if (refusal != null) {
       // An answer from the cache costs no more than the refusal.
       cut.restrictToCache(refusal);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.cellgate.core.shard.CutOptions.Recency;
 import io.cellgate.core.shard.IsolationLevel;
 import io.cellgate.router.variables.SystemVariables.Definition;
 import io.cellgate.sql.type.Collation;
@@ -23,6 +24,7 @@ public final class SessionSettings {
   public final boolean isReadOnly;
   public final IsolationLevel isolation;
   public final boolean readsPrimaries;
+  public final Recency replicaRecency;
   public final boolean keepsZeroAutoIncrement;
   public final long maxStalenessNanos;
   public final long lockWaitTimeoutNanos;
@@ -44,6 +46,10 @@ public final class SessionSettings {
     isReadOnly = getLong(SystemVariables.TRANSACTION_READ_ONLY) != 0;
     isolation = VariableValues.toIsolationLevel(getText(SystemVariables.TRANSACTION_ISOLATION));
     readsPrimaries = getText(SystemVariables.READ_MODE).equals("primary");
+    replicaRecency =
+        getText(SystemVariables.READ_MODE).equals("strong")
+            ? Recency.STRONG
+            : Recency.ROUTER_WRITES;
     keepsZeroAutoIncrement =
         getText(SystemVariables.SQL_MODE).contains(VariableValues.NO_AUTO_VALUE_ON_ZERO);
     maxStalenessNanos = VariableValues.parseDurationNanos(getText(SystemVariables.MAX_STALENESS));

@@ -71,7 +71,8 @@ public final class SystemVariables {
   }
 
   private void defineSettings() {
-    defineVariable(READ_MODE, "replica", VariableValues.acceptOneOf("replica", "primary"));
+    defineVariable(
+        READ_MODE, "replica", VariableValues.acceptOneOf("replica", "strong", "primary"));
     defineVariable(MAX_STALENESS, "5s", VariableValues::convertStaleness);
     defineVariable(POSITION_TOKEN, "", VariableValues::convertText);
     defineBoolean(AUTOCOMMIT, true);

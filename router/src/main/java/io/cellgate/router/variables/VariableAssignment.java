@@ -124,7 +124,8 @@ public final class VariableAssignment {
     }
     boolean asksForFresherReads =
         changed.maxStalenessNanos < current.maxStalenessNanos
-            || (changed.readsPrimaries && !current.readsPrimaries);
+            || (changed.readsPrimaries && !current.readsPrimaries)
+            || changed.replicaRecency.compareTo(current.replicaRecency) > 0;
     if (asksForFresherReads && transaction.hasFixedCut()) {
       throw SqlError.TRANSACTION_IN_PROGRESS.toException(
           "read_mode and max_staleness can't be tightened after a transaction has chosen its cut");

@@ -72,7 +72,7 @@ class ChangeIndexTest {
   }
 
   private void addChanges(long start, long end, long siteCut, List<KeyChange> changes) {
-    index.addChanges(0, new Reply.Changes(start, end, 0, changes), siteCut, 0);
+    index.addChanges(0, new Reply.Changes(start, end, 0, 0, changes), siteCut, 0);
   }
 
   private boolean mayHaveChanged(long firstPosition, long secondPosition) {

@@ -3,11 +3,13 @@ package io.cellgate.simulation.check;
 import io.cellgate.simulation.runtime.Scheduler;
 import io.cellgate.simulation.workload.Observation;
 import io.cellgate.simulation.workload.SessionPlan;
+import io.cellgate.simulation.workload.SessionPlan.Mode;
 import io.cellgate.simulation.workload.SessionRecord;
 
 /**
  * A replica read has every write that was acknowledged more than its staleness bound before the
- * statement began, or for a long snapshot before the snapshot began.
+ * statement began, or for a long snapshot or a statement with late lookups before the session
+ * began.
  */
 final class BoundedStaleness implements HistoryInvariant {
   @Override
@@ -19,7 +21,9 @@ final class BoundedStaleness implements HistoryInvariant {
       }
       for (Observation read : session.getObservations()) {
         long startTime =
-            plan.mode() == SessionPlan.Mode.CUT ? read.startTime() : session.getStartTime();
+            plan.mode() == Mode.CUT || plan.mode() == Mode.STRONG_CUT
+                ? read.startTime()
+                : session.getStartTime();
         SessionRecord writer =
             order.findMissedWriter(
                 session,

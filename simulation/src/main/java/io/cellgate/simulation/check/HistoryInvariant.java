@@ -18,8 +18,10 @@ public interface HistoryInvariant {
             new TokenOrder(),
             new BoundedStaleness(),
             new PrimaryReadRecency(),
+            new StrongReadRecency(),
             new SnapshotIsolation(),
-            new ConsistentCut())
+            new ConsistentCut(),
+            new RouterWriteRecency())
         .forEach(invariant -> invariant.check(order));
   }
 

@@ -63,6 +63,10 @@ public final class SimulatedCluster {
     return network;
   }
 
+  long getTime() {
+    return scheduler.getTime();
+  }
+
   public Topology getTopology() {
     return topology;
   }

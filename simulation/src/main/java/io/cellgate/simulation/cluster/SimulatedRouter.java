@@ -77,7 +77,8 @@ public final class SimulatedRouter extends Member {
                     new ResultStore(
                         cluster.getTopology().getShardCount(),
                         cluster.getConfig().readCache().capacityBytes(),
-                        cluster.getConfig().readCache().readsPerRefresh()))),
+                        cluster.getConfig().readCache().readsPerRefresh())),
+                cluster.getTime()),
             monitor,
             network,
             clock);

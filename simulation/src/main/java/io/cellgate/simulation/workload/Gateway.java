@@ -1,7 +1,7 @@
 package io.cellgate.simulation.workload;
 
-import io.cellgate.core.shard.Cluster;
+import io.cellgate.router.cluster.ClusterClient;
 import io.cellgate.simulation.runtime.SimulatedProcess;
 
 /** A running router, as its clients see it. */
-public record Gateway(SimulatedProcess process, Cluster cluster) {}
+public record Gateway(SimulatedProcess process, ClusterClient cluster, long startTime) {}

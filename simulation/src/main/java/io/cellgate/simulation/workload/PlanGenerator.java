@@ -50,6 +50,8 @@ public final class PlanGenerator {
             this::drawHotReads,
             this::drawHotReads,
             this::drawTightRead,
+            this::drawStrongRead,
+            this::drawLateLookups,
             this::drawPrimaryRead,
             this::drawLongSnapshot);
     for (Supplier<SessionPlan> shape : optionalShapes) {
@@ -159,6 +161,16 @@ public final class PlanGenerator {
 
   private SessionPlan drawTightRead() {
     return drawReplicaRead().withLimit(MILLISECONDS.toNanos(50L << random.nextInt(6)));
+  }
+
+  private SessionPlan drawStrongRead() {
+    return random.nextBoolean()
+        ? SessionPlan.create(Mode.STRONG_CUT, drawRead())
+        : SessionPlan.create(Mode.STRONG_CUT, drawReads());
+  }
+
+  private SessionPlan drawLateLookups() {
+    return SessionPlan.create(Mode.LATE_LOOKUPS, drawReads());
   }
 
   private SessionPlan drawPrimaryRead() {

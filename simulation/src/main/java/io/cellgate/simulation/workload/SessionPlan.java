@@ -13,6 +13,9 @@ public record SessionPlan(Mode mode, List<Statement> statements, long token, lon
   /** How the session starts and ends. */
   public enum Mode {
     CUT,
+    STRONG_CUT,
+    /** One statement on replicas, whose batches are the plan's statements. */
+    LATE_LOOKUPS,
     LONG_SNAPSHOT,
     /** A transaction whose last statement also commits. */
     AUTOCOMMIT,
@@ -22,7 +25,7 @@ public record SessionPlan(Mode mode, List<Statement> statements, long token, lon
     ROLLBACK;
 
     public boolean isTransaction() {
-      return this != CUT && this != LONG_SNAPSHOT;
+      return this != CUT && this != STRONG_CUT && this != LATE_LOOKUPS && this != LONG_SNAPSHOT;
     }
   }
 

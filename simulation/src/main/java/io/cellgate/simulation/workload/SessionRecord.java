@@ -36,6 +36,12 @@ public final class SessionRecord {
   long endTime = -1;
   boolean idleInTransaction;
 
+  /** The router's lowest failover limit while it chose the cut. */
+  long failoverLimit = Long.MAX_VALUE;
+
+  /** When the router started, if that was without a complete strong cut. */
+  long partialStartTime = -1;
+
   SessionRecord(int id, String routerId, SessionPlan plan, long startTime) {
     this.id = id;
     this.routerId = routerId;
@@ -49,6 +55,15 @@ public final class SessionRecord {
 
   public int getId() {
     return id;
+  }
+
+  public String getRouterId() {
+    return routerId;
+  }
+
+  /** Returns whether a failover let this session miss {@code writer}, which used its router. */
+  public boolean isExemptFromSeeing(SessionRecord writer) {
+    return writer.position > failoverLimit || writer.endTime <= partialStartTime;
   }
 
   public SessionPlan getPlan() {

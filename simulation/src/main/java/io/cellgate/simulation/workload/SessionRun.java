@@ -1,16 +1,21 @@
 package io.cellgate.simulation.workload;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.core.shard.CutOptions;
+import io.cellgate.core.shard.CutOptions.Recency;
+import io.cellgate.core.shard.Footprint;
 import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardSession;
 import io.cellgate.core.shard.Transaction;
 import io.cellgate.core.shard.TransactionOptions;
+import io.cellgate.router.routing.ClusterMonitor;
+import io.cellgate.router.routing.RecentWrites.StartState;
 import io.cellgate.simulation.runtime.InvariantViolation;
 import io.cellgate.simulation.runtime.Scheduler;
 import io.cellgate.simulation.workload.SessionPlan.Mode;
@@ -21,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs one {@link SessionPlan} on a router's event loop, and records what it gets back. */
 final class SessionRun {
+  private static final long SAMPLE_INTERVAL_NANOS = MILLISECONDS.toNanos(2);
+
   private final SessionRecord record;
   private final SessionPlan plan;
   private final Gateway gateway;
@@ -30,6 +37,7 @@ final class SessionRun {
   private int statementIndex;
   private int nextWriteId;
   private boolean interrupted;
+  private boolean isCutDelayed;
 
   SessionRun(SessionRecord record, Gateway gateway, Scheduler scheduler, Runnable onFinished) {
     this.record = record;
@@ -52,7 +60,7 @@ final class SessionRun {
   void start() {
     Cluster cluster = gateway.cluster();
     switch (plan.mode()) {
-      case CUT -> handleOpened(cluster.openCut(new CutOptions(plan.token(), plan.limitNanos())));
+      case CUT, STRONG_CUT, LATE_LOOKUPS -> handleOpened(cluster.openCut(createCutOptions()));
       case LONG_SNAPSHOT ->
           cluster.openLongSnapshot(
               new CutOptions(plan.token(), plan.limitNanos()),
@@ -60,6 +68,42 @@ final class SessionRun {
       case AUTOCOMMIT, DIRECT_AUTOCOMMIT, COMMIT, ROLLBACK ->
           handleOpened(
               cluster.beginTransaction(new TransactionOptions(plan.token(), plan.limitNanos())));
+    }
+  }
+
+  private CutOptions createCutOptions() {
+    return new CutOptions(
+        plan.token(),
+        plan.limitNanos(),
+        plan.mode() == Mode.STRONG_CUT ? Recency.STRONG : Recency.ROUTER_WRITES,
+        plan.mode() == Mode.LATE_LOOKUPS || plan.statements().size() == 1);
+  }
+
+  private void beginReplicaStatement(Statement statement) {
+    if (statementIndex == 1) {
+      recordExemptions();
+    }
+    if (plan.mode() != Mode.LATE_LOOKUPS) {
+      requireNonNull(session).beginStatement(statement.getReadFootprint());
+    } else if (statementIndex == 1) {
+      requireNonNull(session).beginStatement(Footprint.READ);
+    }
+  }
+
+  /** Samples the router's view of failovers for as long as it may still be choosing the cut. */
+  private void recordExemptions() {
+    if (record.isFinished() || record.position != 0) {
+      return;
+    }
+    ClusterMonitor monitor = gateway.cluster().getMonitor();
+    StartState startState = monitor.getRecentWrites().getStartState();
+    record.failoverLimit = Math.min(record.failoverLimit, monitor.getFailoverLimit());
+    if (startState == StartState.PARTIAL) {
+      record.partialStartTime = gateway.startTime();
+    }
+    isCutDelayed |= startState == StartState.PENDING || monitor.isRaisingWhenClosed();
+    if (isCutDelayed) {
+      gateway.process().schedule(SAMPLE_INTERVAL_NANOS, this::recordExemptions);
     }
   }
 
@@ -99,6 +143,7 @@ final class SessionRun {
     nextWriteId = run.getNextWriteId();
     if (!plan.mode().isTransaction()) {
       run.splitKeyList();
+      beginReplicaStatement(statement);
     }
     int savepoint = plan.mode().isTransaction() ? getTransaction().createSavepoint() : 0;
     if (plan.mode() == Mode.DIRECT_AUTOCOMMIT && statementIndex == plan.statements().size()) {
@@ -127,6 +172,9 @@ final class SessionRun {
     Callback<List<Page>> callback =
         createCallback(
             pages -> {
+              if (isCutDelayed) {
+                recordExemptions();
+              }
               run.addPages(pages);
               if (!run.getRequests().isEmpty()) {
                 record.outcome = Outcome.NOT_COMMITTED;

@@ -1,5 +1,6 @@
 package io.cellgate.simulation.workload;
 
+import io.cellgate.core.shard.Footprint;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,14 @@ public record Statement(
       operations.put(shard, List.of(FULL_SCAN));
     }
     return new Statement(operations, 0, Integer.MAX_VALUE, false);
+  }
+
+  Footprint getReadFootprint() {
+    boolean readsOnlyKeys =
+        operations.values().stream()
+            .flatMap(List::stream)
+            .allMatch(operation -> operation.endKey() == operation.key() + 1);
+    return readsOnlyKeys ? Footprint.KEY_READ : Footprint.SCAN;
   }
 
   public Statement withDelay(long newDelayNanos) {

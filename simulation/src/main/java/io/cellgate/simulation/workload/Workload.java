@@ -19,6 +19,7 @@ public final class Workload {
   private final PlanGenerator generator;
   private final Supplier<List<Gateway>> gateways;
   private final long meanIntervalNanos;
+  private final boolean raisesWhenClosed;
   private Cancellable nextSession = Cancellable.NONE;
   private long lastToken;
   private long highestToken;
@@ -36,6 +37,7 @@ public final class Workload {
     this.random = random;
     this.generator = new PlanGenerator(random, shardCount);
     this.gateways = gateways;
+    this.raisesWhenClosed = random.nextInt(8) == 0;
     this.meanIntervalNanos = SECONDS.toNanos(1) / sessionsPerSecond;
   }
 
@@ -62,6 +64,7 @@ public final class Workload {
       return;
     }
     Gateway gateway = candidates.get(random.nextInt(candidates.size()));
+    gateway.cluster().getMonitor().setRaisingWhenClosed(raisesWhenClosed);
     long token =
         switch (random.nextInt(4)) {
           case 0 -> lastToken;

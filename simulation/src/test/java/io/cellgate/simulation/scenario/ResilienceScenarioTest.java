@@ -73,8 +73,10 @@ class ResilienceScenarioTest extends Scenario {
 
   @ParameterizedTest
   @ValueSource(strings = {"a", "b"})
-  void noReadWaitsThroughASiteLossAndWritesResume(String lostSite) {
+  void onlyReadsOfTheRoutersOwnWritesWaitThroughASiteLossAndWritesResume(String lostSite) {
     List<SessionRecord> writes = new ArrayList<>();
+    List<SessionRecord> otherReads = new ArrayList<>();
+    String otherSite = lostSite.equals("a") ? "b" : "a";
     List<SessionRecord> reads =
         runRounds(
             240,
@@ -83,10 +85,17 @@ class ResilienceScenarioTest extends Scenario {
                 cluster.getMembers(lostSite).forEach(member -> addFault(member.pause()));
               }
               writes.add(start("c", planWrite(new Row(round % 2, round % 16))));
+              otherReads.add(start(otherSite, planRead(Mode.CUT, X, Y)));
+              otherReads.add(start("c", planRead(Mode.CUT, new Row(0, 17), new Row(1, 17))));
               return start("c", planRead(Mode.CUT, X, Y));
             });
 
-    assertThat(reads).allMatch(read -> read.isSuccessful() && getDurationMillis(read) <= 10);
+    assertThat(otherReads).allMatch(read -> read.isSuccessful() && getDurationMillis(read) <= 10);
+    assertThat(reads).allMatch(read -> read.isSuccessful() && getDurationMillis(read) < 1800);
+    // Only those that began before the router detected the failover.
+    assertThat(reads)
+        .filteredOn(read -> getDurationMillis(read) > 100)
+        .hasSizeLessThanOrEqualTo(20);
     // Below the timeout of a connection to the silent primary.
     assertThat(writes).allMatch(write -> write.isSuccessful() && getDurationMillis(write) < 1800);
   }

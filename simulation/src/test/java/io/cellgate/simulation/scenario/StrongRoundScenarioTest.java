@@ -2,8 +2,6 @@ package io.cellgate.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cellgate.core.shard.Cluster;
-import io.cellgate.router.cluster.ClusterClient;
 import io.cellgate.router.cluster.StrongCut;
 import io.cellgate.simulation.cluster.Member;
 import io.cellgate.simulation.workload.Gateway;
@@ -49,7 +47,6 @@ final class StrongRoundScenarioTest extends Scenario {
 
   private void startRound(String site) {
     Gateway gateway = getRouter(site).findGateway();
-    Cluster client = gateway.cluster();
-    gateway.process().execute(() -> ((ClusterClient) client).getStrongCuts().startRound(cuts::add));
+    gateway.process().execute(() -> gateway.cluster().getStrongCuts().startRound(cuts::add));
   }
 }

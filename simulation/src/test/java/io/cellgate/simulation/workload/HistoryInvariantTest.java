@@ -117,6 +117,25 @@ final class HistoryInvariantTest {
     assertViolates("ConsistentCut");
   }
 
+  @Test
+  void rejectsCutThatMissesAWriteOfItsRouterUnlessAFailoverExemptsIt() {
+    commit(0, 10, X);
+    SessionRecord reader = start(Mode.CUT, 1, 0, 5);
+    read(reader, X);
+    reader.failoverLimit = 10;
+    assertViolates("RouterWriteRecency");
+
+    reader.failoverLimit = 9;
+    check();
+  }
+
+  @Test
+  void rejectsStrongReadThatMissesAnAcknowledgedWrite() {
+    commit(0, 10, X);
+    read(start(Mode.STRONG_CUT, 1, 0, 5), X);
+    assertViolates("StrongReadRecency");
+  }
+
   private SessionRecord start(Mode mode, int time, long token, long position) {
     SessionRecord session =
         new SessionRecord(

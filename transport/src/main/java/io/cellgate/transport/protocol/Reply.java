@@ -9,6 +9,7 @@ import io.cellgate.core.shard.Page;
 import io.cellgate.transport.Message;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The answer to a {@link Request}. On the wire it follows the request id and the node's clock. */
 public sealed interface Reply extends Message {
@@ -21,6 +22,7 @@ public sealed interface Reply extends Message {
               reader.readLong(),
               reader.readLong(),
               reader.readLong(),
+              reader.readVarLong(),
               reader.readList(KeyChange::readFrom));
       case Reached.TAG -> new Reached(reader.readVarLong());
       case LastPosition.TAG -> new LastPosition(reader.readLong());
@@ -46,31 +48,46 @@ public sealed interface Reply extends Message {
     };
   }
 
+  private static void writeKeyHashes(ByteWriter writer, int[] keyHashes) {
+    writer.writeVarInt(keyHashes.length);
+    for (int keyHash : keyHashes) {
+      writer.writeInt(keyHash);
+    }
+  }
+
+  private static int[] readKeyHashes(ByteReader reader) {
+    int[] keyHashes = new int[reader.readVarInt()];
+    Arrays.setAll(keyHashes, _ -> reader.readInt());
+    return keyHashes;
+  }
+
+  /** The keys that a program read, and the recovery epoch of the replica that ran it. */
+  record ReadSet(int[] keyHashes, long recoveryEpoch) {
+    static final ReadSet UNKNOWN = new ReadSet(new int[0], 0);
+  }
+
   /**
    * A program's result.
    *
-   * @param keyHashes if not empty, the result is complete and depends on no other keys
+   * @param readSet if it has keys, the result is complete and depends on no others
    */
-  record Rows(Page page, int[] keyHashes) implements Reply {
+  record Rows(Page page, ReadSet readSet) implements Reply {
     static final int TAG = 1;
 
     public Rows(Page page) {
-      this(page, new int[0]);
+      this(page, ReadSet.UNKNOWN);
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
       page.writeTo(writer.writeByte(TAG));
-      writer.writeByte(keyHashes.length);
-      for (int keyHash : keyHashes) {
-        writer.writeInt(keyHash);
-      }
+      writeKeyHashes(writer, readSet.keyHashes());
+      writer.writeVarLong(readSet.recoveryEpoch());
     }
 
     private static Rows readFields(ByteReader reader) {
-      Rows rows = new Rows(Page.readFrom(reader), new int[reader.readByte()]);
-      Arrays.setAll(rows.keyHashes, _ -> reader.readInt());
-      return rows;
+      return new Rows(
+          Page.readFrom(reader), new ReadSet(readKeyHashes(reader), reader.readVarLong()));
     }
   }
 
@@ -82,7 +99,8 @@ public sealed interface Reply extends Message {
    *     changes
    * @param freshnessFloor the lowest cut that meets the request's staleness bound
    */
-  record Changes(long start, long end, long freshnessFloor, List<KeyChange> changes)
+  record Changes(
+      long start, long end, long freshnessFloor, long recoveryEpoch, List<KeyChange> changes)
       implements Reply {
     static final int TAG = 32;
 
@@ -93,6 +111,7 @@ public sealed interface Reply extends Message {
           .writeLong(start)
           .writeLong(end)
           .writeLong(freshnessFloor)
+          .writeVarLong(recoveryEpoch)
           .writeList(changes, KeyChange::writeTo);
     }
   }
@@ -212,8 +231,11 @@ public sealed interface Reply extends Message {
    *
    * @param position of the PREPARE or the commit, else 0
    * @param output the program's output, for a commit made by an Execute
+   * @param keyHashes of the keys written on this shard, or null if they are many or no longer known
    */
-  record Outcome(State state, long position, byte[] output) implements Reply {
+  record Outcome(State state, long position, byte[] output, int @Nullable [] keyHashes)
+      implements Reply {
+    public static final int MAX_KEY_HASHES = 256;
     public static final Outcome ABORTED = new Outcome(State.ABORTED, 0);
     public static final Outcome EXPIRED = new Outcome(State.EXPIRED, 0);
     static final int TAG = 6;
@@ -231,13 +253,29 @@ public sealed interface Reply extends Message {
       this(state, position, new byte[0]);
     }
 
+    public Outcome(State state, long position, byte[] output) {
+      this(state, position, output, null);
+    }
+
+    public Outcome withKeyHashes(int @Nullable [] hashes) {
+      return new Outcome(state, position, output, hashes);
+    }
+
     @Override
     public void writeTo(ByteWriter writer) {
       writer.writeByte(TAG).writeEnum(state).writeLong(position).writeBytes(output);
+      writer.writeBoolean(keyHashes != null);
+      if (keyHashes != null) {
+        writeKeyHashes(writer, keyHashes);
+      }
     }
 
     private static Outcome readFields(ByteReader reader) {
-      return new Outcome(reader.readEnum(State.values()), reader.readLong(), reader.readBytes());
+      return new Outcome(
+          reader.readEnum(State.values()),
+          reader.readLong(),
+          reader.readBytes(),
+          reader.readBoolean() ? readKeyHashes(reader) : null);
     }
   }
 

@@ -1,0 +1,118 @@
+package io.cellgate.node.read;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cellgate.core.codec.ByteKey;
+import io.cellgate.core.shard.Cursor;
+import io.cellgate.core.shard.KeyRange;
+import io.cellgate.core.shard.KeyValueReader;
+import io.cellgate.node.state.Intent;
+import io.cellgate.node.state.ShardState;
+import io.cellgate.node.state.Suspension;
+import io.cellgate.storage.MergeCursor;
+import io.cellgate.storage.Version;
+import io.cellgate.storage.VersionChain;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads at one cut, and suspends on a key that is in doubt at or below it. A PREPARE that is known
+ * to be committed is read in place. It holds its locks, so no version of its keys is newer.
+ */
+final class CutReader implements KeyValueReader {
+  /** Enough for a table guard, a unique index entry and a few rows. */
+  private static final int MAX_RECORDED_KEYS = 6;
+
+  private final ShardState state;
+  private final long position;
+  private final long uncertaintyLimit;
+
+  /** PREPAREs up to here block: they are in the cut, or may have been acknowledged already. */
+  private final long blockingPosition;
+
+  private final int[] keyHashes = new int[MAX_RECORDED_KEYS];
+  private int keyCount;
+  private long requiredPosition;
+
+  CutReader(ShardState state, long position, long uncertaintyLimit) {
+    this.state = state;
+    this.position = position;
+    this.uncertaintyLimit = uncertaintyLimit;
+    this.blockingPosition = Math.max(position, uncertaintyLimit);
+  }
+
+  /**
+   * Returns the highest commit position of a record, at or below the uncertainty limit, of a key
+   * that was read. If it is above the cut, the result is void.
+   */
+  long getRequiredPosition() {
+    return requiredPosition;
+  }
+
+  /** Returns the hashes of all keys read, or none if the result must not be cached. */
+  int[] getKeyHashes() {
+    return Arrays.copyOf(keyHashes, keyCount <= MAX_RECORDED_KEYS ? keyCount : 0);
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    Intent intent =
+        blockingPosition > state.getResolvedPosition()
+            ? state.getInDoubt().findBlocking(key, blockingPosition)
+            : null;
+    if (intent != null && intent.isUndecidedAt(blockingPosition)) {
+      throw new Suspension.OnIntent(intent);
+    }
+    if (uncertaintyLimit > 0) {
+      checkUncertainty(intent);
+      checkUncertainty(state.getVersions().findChain(key));
+    }
+    if (++keyCount <= MAX_RECORDED_KEYS) {
+      keyHashes[keyCount - 1] = ByteKey.computeHash(key);
+    }
+    if (intent == null || !intent.isCommittedAt(position)) {
+      return state.getVersions().get(key, position);
+    }
+    // A forced recovery of another participant can still abort it, which would list no change.
+    keyCount = MAX_RECORDED_KEYS + 1;
+    return requireNonNull(intent.findWrite(key)).value();
+  }
+
+  @Override
+  public Cursor scan(KeyRange range, boolean descending) {
+    keyCount = MAX_RECORDED_KEYS + 1;
+    Cursor cursor = state.getVersions().scan(range, descending, position, this::checkUncertainty);
+    if (blockingPosition <= state.getResolvedPosition()) {
+      return cursor;
+    }
+    for (ShardState.Prepared prepared : state.getPrepared()) {
+      if (prepared.intent().isCommittedAt(position)) {
+        cursor =
+            MergeCursor.merge(
+                cursor, prepared.intent().selectWrites(range, descending), descending);
+      } else if (!prepared.intent().selectWrites(range, descending).isEmpty()) {
+        checkUncertainty(prepared.intent());
+      }
+    }
+    return state
+        .getInDoubt()
+        .guard(cursor, range, descending, intent -> intent.isUndecidedAt(blockingPosition));
+  }
+
+  private void checkUncertainty(@Nullable Intent intent) {
+    if (intent != null && intent.getPosition() <= uncertaintyLimit) {
+      requiredPosition = Math.max(requiredPosition, intent.getCommitPosition());
+    }
+  }
+
+  private void checkUncertainty(@Nullable VersionChain chain) {
+    if (chain == null || uncertaintyLimit == 0) {
+      return;
+    }
+    for (Version version = chain.findAbove(position);
+        version != null && version.localPosition() <= uncertaintyLimit;
+        version = chain.findAbove(version.commitPosition())) {
+      requiredPosition = Math.max(requiredPosition, version.commitPosition());
+    }
+  }
+}

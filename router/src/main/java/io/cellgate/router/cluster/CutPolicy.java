@@ -1,0 +1,46 @@
+package io.cellgate.router.cluster;
+
+import io.cellgate.core.shard.CutOptions;
+import io.cellgate.core.shard.Footprint;
+import io.cellgate.core.shard.ShardRequest;
+import io.cellgate.transport.protocol.Reply;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/** Implements one {@link CutOptions.Recency} for one {@link CutSession}. */
+interface CutPolicy {
+  CutPolicy BOUNDED_STALENESS = (_, _, callback) -> callback.accept(0);
+
+  static CutPolicy create(ClusterClient client, CutOptions.Recency recency) {
+    return switch (recency) {
+      case BOUNDED_STALENESS -> BOUNDED_STALENESS;
+      case ROUTER_WRITES -> new RouterWritesPolicy(client);
+      case STRONG -> new StrongReadPolicy(client);
+    };
+  }
+
+  /**
+   * Passes the lowest cut for the first batch to {@code callback}, at once or later.
+   *
+   * @param scope of everything that the session will read
+   */
+  void findMinPosition(List<ShardRequest> requests, Footprint.Scope scope, LongConsumer callback);
+
+  /**
+   * Returns the scope with which the first batch must run again, because its {@code replies} at the
+   * cut {@code position} show more than {@code scope} did. Otherwise returns {@code scope}.
+   */
+  default Footprint.Scope checkScope(
+      List<ShardRequest> requests, List<Reply> replies, Footprint.Scope scope, long position) {
+    return scope;
+  }
+
+  /**
+   * Passes the uncertainty limit of {@code shard}, or 0 if the cut needs no check, to {@code
+   * onLimit}, at once or later. Otherwise passes a refusal to {@code onRefusal}.
+   */
+  default void findUncertaintyLimit(int shard, LongConsumer onLimit, Consumer<Reply> onRefusal) {
+    onLimit.accept(0);
+  }
+}

@@ -1,0 +1,137 @@
+package io.cellgate.router.cluster;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.core.shard.Page;
+import io.cellgate.core.shard.ShardRequest;
+import io.cellgate.transport.protocol.Reply;
+import io.cellgate.transport.protocol.Request;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Decides on which shards a {@link CutSession} retains its cut, and reads from those. */
+final class CutRetention {
+  /**
+   * A statement that is unfinished after this retains its shards, before their history moves on.
+   */
+  private static final long RETENTION_DELAY_NANOS = SECONDS.toNanos(1);
+
+  private final ClusterClient client;
+  private @Nullable SnapshotLease lease;
+  private @Nullable Set<Integer> unfinishedShards;
+  private Cancellable scanTimer = Cancellable.NONE;
+  private Cancellable statementTimer = Cancellable.NONE;
+
+  /** The shards that checked the cut's freshness for the current statement as they retained it. */
+  private @Nullable BitSet checkedShards;
+
+  CutRetention(ClusterClient client) {
+    this.client = client;
+  }
+
+  /** Releases what is retained, and retains {@code target} on every shard. */
+  void retainAllShards(ReplicaCall.Target target, Consumer<List<Reply>> onReplies) {
+    release();
+    SnapshotLease current = getLease();
+    ReplyCollector.collect(
+        client.getShardCount(),
+        (shard, onReply) -> current.retain(shard, target, onReply),
+        onReplies);
+  }
+
+  /** Retains the shards whose scans are still unfinished after a delay. */
+  void trackScans(List<ShardRequest> requests, List<Page> pages, long position) {
+    for (int index = 0; index < pages.size(); index++) {
+      if (pages.get(index).continuation() != null) {
+        if (unfinishedShards == null) {
+          unfinishedShards = new TreeSet<>();
+          scanTimer =
+              client
+                  .getLoop()
+                  .schedule(RETENTION_DELAY_NANOS, () -> retainUnfinishedShards(position));
+        }
+        unfinishedShards.add(requests.get(index).shard());
+      } else if (unfinishedShards != null) {
+        unfinishedShards.remove(requests.get(index).shard());
+      }
+    }
+  }
+
+  /** Retains all shards after a delay, for a statement that can look up rows on any of them. */
+  void trackStatement(ReplicaCall.Target firstBatch) {
+    statementTimer =
+        client.getLoop().schedule(RETENTION_DELAY_NANOS, () -> retainForStatement(firstBatch));
+  }
+
+  void endStatement() {
+    statementTimer.cancel();
+    checkedShards = null;
+  }
+
+  boolean isCheckedForStatement(int shard) {
+    return checkedShards != null && checkedShards.get(shard);
+  }
+
+  /** Returns false, having sent nothing, unless the shard of {@code request} is retained. */
+  boolean tryRead(ShardRequest request, ReplicaCall.Listener listener) {
+    if (lease == null || !lease.hasShard(request.shard())) {
+      return false;
+    }
+    lease.read(request, listener);
+    return true;
+  }
+
+  void release() {
+    scanTimer.cancel();
+    endStatement();
+    if (lease != null) {
+      lease.release();
+      lease = null;
+    }
+  }
+
+  private void retainUnfinishedShards(long position) {
+    ReplicaCall.Target target =
+        new ReplicaCall.Target(
+            position, Request.ReadOptions.UNCHECKED, client.getLoop().nanoTime());
+    for (int shard : requireNonNull(unfinishedShards)) {
+      if (!getLease().hasShard(shard)) {
+        // If this fails, the scan goes on until the history ends, and is then refused.
+        getLease().retain(shard, target, _ -> {});
+      }
+    }
+    unfinishedShards = null;
+  }
+
+  private void retainForStatement(ReplicaCall.Target firstBatch) {
+    long now = client.getLoop().nanoTime();
+    ReplicaCall.Target target =
+        new ReplicaCall.Target(
+            firstBatch.position(),
+            firstBatch.maxStalenessNanos(),
+            now,
+            now - firstBatch.startNanoTime(),
+            0);
+    BitSet checked = new BitSet();
+    checkedShards = checked;
+    for (int shard = 0; shard < client.getShardCount(); shard++) {
+      int retainedShard = shard;
+      getLease()
+          .retain(
+              shard, target, reply -> checked.set(retainedShard, reply instanceof Reply.Reached));
+    }
+  }
+
+  private SnapshotLease getLease() {
+    if (lease == null) {
+      lease = new SnapshotLease(client);
+    }
+    return lease;
+  }
+}

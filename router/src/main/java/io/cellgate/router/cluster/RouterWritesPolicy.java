@@ -1,0 +1,102 @@
+package io.cellgate.router.cluster;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.cellgate.core.codec.ByteKey;
+import io.cellgate.core.shard.Footprint.Scope;
+import io.cellgate.core.shard.ShardRequest;
+import io.cellgate.router.routing.ClusterMonitor;
+import io.cellgate.router.routing.RecentWrites;
+import io.cellgate.transport.protocol.Reply;
+import java.util.List;
+import java.util.function.LongConsumer;
+
+/**
+ * Raises a cut to the router's acknowledged writes that the session can touch. See
+ * journal/read-your-writes.md.
+ */
+final class RouterWritesPolicy implements CutPolicy {
+  private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(5);
+
+  private final ClusterClient client;
+  private final ClusterMonitor monitor;
+  private final RecentWrites writes;
+
+  /** No write above this must be seen: it was acknowledged later, or the guarantee yields. */
+  private long maxPosition;
+
+  RouterWritesPolicy(ClusterClient client) {
+    this.client = client;
+    this.monitor = client.getMonitor();
+    this.writes = monitor.getRecentWrites();
+  }
+
+  @Override
+  public void findMinPosition(List<ShardRequest> requests, Scope scope, LongConsumer callback) {
+    if (writes.getStartState() == RecentWrites.StartState.PENDING) {
+      // The start round has its own timeout.
+      client
+          .getLoop()
+          .schedule(POLL_INTERVAL_NANOS, () -> findMinPosition(requests, scope, callback));
+      return;
+    }
+    if (maxPosition == 0) {
+      maxPosition = monitor.getVisibleWritePosition();
+    }
+    long position = scope == Scope.CLUSTER ? maxPosition : 0;
+    for (int index = 0; index < requests.size() && position < maxPosition; index++) {
+      ShardRequest request = requests.get(index);
+      position =
+          Math.max(
+              position,
+              scope == Scope.KEYS
+                  ? writes.getKeyPosition(request.shard(), ByteKey.computeHash(request.arguments()))
+                  : writes.getShardPosition(request.shard()));
+    }
+    position = Math.min(position, maxPosition);
+    if (monitor.isRaisingWhenClosed()) {
+      waitUntilClosed(position, callback);
+    } else {
+      callback.accept(position);
+    }
+  }
+
+  /** The arguments only predict the keys of a lookup, whose reply names those that it did read. */
+  @Override
+  public Scope checkScope(
+      List<ShardRequest> requests, List<Reply> replies, Scope scope, long position) {
+    if (scope != Scope.KEYS || position >= maxPosition) {
+      return scope;
+    }
+    for (int index = 0; index < requests.size(); index++) {
+      int[] keyHashes = ((Reply.Rows) replies.get(index)).readSet().keyHashes();
+      if (mayMissWrite(requests.get(index).shard(), keyHashes, position)) {
+        return Scope.SHARDS;
+      }
+    }
+    return scope;
+  }
+
+  private boolean mayMissWrite(int shard, int[] keyHashes, long position) {
+    if (writes.getShardPosition(shard) <= position) {
+      return false;
+    }
+    for (int keyHash : keyHashes) {
+      if (writes.getKeyPosition(shard, keyHash) > position) {
+        return true;
+      }
+    }
+    return keyHashes.length == 0;
+  }
+
+  /** The wait ends, because a shard that does not advance lowers the limit or leaves the cut. */
+  private void waitUntilClosed(long position, LongConsumer callback) {
+    maxPosition = Math.min(maxPosition, monitor.getFailoverLimit());
+    long limitedPosition = Math.min(position, maxPosition);
+    if (limitedPosition <= monitor.getLowestClosedPosition()) {
+      callback.accept(limitedPosition);
+    } else {
+      client.getLoop().schedule(POLL_INTERVAL_NANOS, () -> waitUntilClosed(position, callback));
+    }
+  }
+}

@@ -1,0 +1,19 @@
+package io.cellgate.sql.plan;
+
+import io.cellgate.core.shard.Footprint;
+
+/** Derives from a plan what its statement can touch. */
+public final class Footprints {
+  private Footprints() {}
+
+  public static Footprint findFootprint(Plan plan) {
+    if (plan.getAccess() != Plan.Access.READ) {
+      return Footprint.LOCK;
+    }
+    return switch (plan.operation()) {
+      case Operation.PointRead _, Operation.KeyListRead _ -> Footprint.KEY_READ;
+      case Operation.Query _ -> Footprint.SCAN;
+      default -> Footprint.READ;
+    };
+  }
+}
