@@ -10,8 +10,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -219,14 +217,14 @@ public final class VersionStore {
 
   /** Retains the cut {@code position}, at or below which no PREPARE may be in doubt. */
   public SnapshotView retain(long position) {
-    NavigableMap<byte[], Write> overlay = new TreeMap<>(KeyRange.KEY_ORDER);
+    List<Write> overlay = new ArrayList<>();
     for (Iterator<VersionChain> remaining = chains.iterateAllChains(); remaining.hasNext(); ) {
       Version version = remaining.next().findAt(position);
       if (version != null) {
-        overlay.put(version.write().key(), version.write());
+        overlay.add(version.write());
       }
     }
-    return new SnapshotView(engine.createSnapshot(), overlay);
+    return new SnapshotView(engine.createSnapshot(), new SortedWrites(overlay));
   }
 
   /**

@@ -129,11 +129,16 @@ public final class CatalogReader {
             ? CatalogKeys.OBJECT_RANGE
             : new KeyRange(continuation, CatalogKeys.OBJECT_RANGE.end());
     try (Cursor cursor = view.scan(range, false)) {
+      cursor.stopAtTombstones();
       for (int keyCount = 0; cursor.advance(); keyCount++) {
-        if (keyCount == ShardProgram.MAX_KEYS_PER_PAGE || output.getSize() > MAX_PAGE_BYTES) {
+        if (keyCount >= ShardProgram.MAX_KEYS_PER_PAGE || output.getSize() > MAX_PAGE_BYTES) {
           return cursor.getKey();
         }
-        output.writeBytes(cursor.getKey()).writeBytes(cursor.getValue());
+        if (cursor.isTombstone()) {
+          keyCount += Cursor.TOMBSTONE_COST - 1;
+        } else {
+          output.writeBytes(cursor.getKey()).writeBytes(cursor.getValue());
+        }
       }
     }
     return null;
