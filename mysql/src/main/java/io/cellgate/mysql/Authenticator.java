@@ -112,8 +112,7 @@ final class Authenticator {
     if (settings.requireTls() && !isEncrypted) {
       throw ProtocolError.TLS_REQUIRED.toException("This router accepts only TLS connections");
     }
-    HandshakeResponse.checkCollation(collationId);
-    authenticate(HandshakeResponse.readLogin(reader, capabilities));
+    authenticate(HandshakeResponse.readLogin(reader, capabilities, collationId));
   }
 
   private void verifyResponse(HandshakeResponse login, byte[] response) {
@@ -140,7 +139,7 @@ final class Authenticator {
       packets.beginPacket().writeBytes(FAST_AUTH_SUCCESS);
       packets.endPacket();
     }
-    connection.getHandler().logIn(login.user(), login.database());
+    connection.getHandler().logIn(login.user(), login.database(), login.collationId());
   }
 
   private static boolean usesSha1(HandshakeResponse login) {

@@ -38,6 +38,25 @@ public record ColumnDefinition(
   private static final int FIXED_FIELDS_LENGTH = 12;
   private static final int MAX_NAME_LENGTH = 256;
 
+  boolean isText() {
+    return collationId != BINARY_COLLATION_ID;
+  }
+
+  /** Returns this utf8mb4 column with {@code newCollationId}, of one byte per character. */
+  ColumnDefinition toSingleByte(int newCollationId) {
+    return new ColumnDefinition(
+        database,
+        table,
+        originalTable,
+        name,
+        originalName,
+        newCollationId,
+        length / 4,
+        type,
+        flags,
+        decimals);
+  }
+
   void writeTo(ByteBuf output) {
     writeLengthEncoded(output, "def");
     for (String identifier : List.of(database, table, originalTable, name, originalName)) {

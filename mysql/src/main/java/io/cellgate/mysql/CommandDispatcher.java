@@ -3,6 +3,7 @@ package io.cellgate.mysql;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cellgate.core.error.DatabaseException;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes the commands of an authenticated connection and passes them to its handler. */
 final class CommandDispatcher {
@@ -20,14 +21,16 @@ final class CommandDispatcher {
   private static final int STMT_CLOSE = 0x19;
   private static final int STMT_RESET = 0x1A;
   private static final int SET_OPTION = 0x1B;
+  private static final int STMT_FETCH = 0x1C;
   private static final int RESET_CONNECTION = 0x1F;
 
-  /** Cursor flags and iteration count. Without a cursor, clients read the whole result. */
-  private static final int EXECUTE_OPTIONS_LENGTH = 5;
+  private static final int READ_ONLY_CURSOR_FLAG = 1;
+  private static final int ITERATION_COUNT_LENGTH = 4;
 
   private final MysqlConnection connection;
   private final ResponseWriter responses;
   private final StatementTable statements;
+  private @Nullable Cursor fetchedCursor;
 
   CommandDispatcher(MysqlConnection connection, ResponseWriter responses, ServerSettings settings) {
     this.connection = connection;
@@ -39,10 +42,11 @@ final class CommandDispatcher {
     CommandHandler handler = connection.getHandler();
     PayloadReader reader = new PayloadReader(payload);
     int command = reader.readByte();
-    responses.setBinary(command == STMT_EXECUTE);
+    responses.beginCommand(command == STMT_EXECUTE || command == STMT_FETCH);
     switch (command) {
       case QUERY -> handler.executeQuery(payload, 1);
       case STMT_EXECUTE -> executeStatement(reader);
+      case STMT_FETCH -> fetchRows(reader);
       case STMT_PREPARE -> prepareStatement(payload);
       case STMT_SEND_LONG_DATA -> appendLongData(reader);
       case STMT_CLOSE -> {
@@ -50,7 +54,7 @@ final class CommandDispatcher {
         connection.finishCommand();
       }
       case STMT_RESET -> {
-        statements.getBinding(readStatementId(reader)).clearLongData();
+        statements.getBinding(readStatementId(reader)).reset();
         responses.writeOk();
       }
       case PING -> responses.writeOk();
@@ -75,6 +79,12 @@ final class CommandDispatcher {
     }
   }
 
+  void resumeFetch() {
+    if (fetchedCursor != null) {
+      fetchedCursor.resumeFetch();
+    }
+  }
+
   void closeStatements() {
     statements.clear();
   }
@@ -92,9 +102,9 @@ final class CommandDispatcher {
     }
     int id;
     try {
-      id = statements.addStatement(statement, textLength);
+      id = statements.addStatement(statement, columns.getCount(), textLength);
     } catch (DatabaseException e) {
-      responses.writeError(e);
+      connection.getHandler().failCommand(e);
       return;
     }
     responses.writePrepareResult(id, statement.getParameterCount(), columns);
@@ -102,8 +112,15 @@ final class CommandDispatcher {
 
   private void executeStatement(PayloadReader reader) {
     StatementBinding binding = statements.getBinding(readStatementId(reader));
-    reader.skip(EXECUTE_OPTIONS_LENGTH);
+    binding.closeCursor();
+    responses.setStatement(binding, (reader.readByte() & READ_ONLY_CURSOR_FLAG) != 0);
+    reader.skip(ITERATION_COUNT_LENGTH);
     binding.getStatement().execute(binding.readParameters(reader));
+  }
+
+  private void fetchRows(PayloadReader reader) {
+    fetchedCursor = statements.getBinding(readStatementId(reader)).getCursor();
+    fetchedCursor.fetchRows(reader.readInteger(Integer.BYTES));
   }
 
   private void appendLongData(PayloadReader reader) {

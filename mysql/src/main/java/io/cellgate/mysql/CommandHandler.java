@@ -1,6 +1,7 @@
 package io.cellgate.mysql;
 
 import io.cellgate.core.auth.PasswordHash;
+import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -19,8 +20,9 @@ public interface CommandHandler {
    * Starts a fresh session for {@code user}, whose password was verified, and answers OK.
    *
    * @param database empty for none
+   * @param collationId MySQL's number for the client's collation, or 0 for the server's default
    */
-  void logIn(String user, String database);
+  void logIn(String user, String database, int collationId);
 
   /** Called before each command, with the time since the end of the previous one. */
   default void recordThinkTime(long thinkTimeNanos) {}
@@ -42,6 +44,12 @@ public interface CommandHandler {
   void resetSession();
 
   String getStatistics();
+
+  /** Answers the current command with {@code error}, which the protocol layer raised. */
+  void failCommand(DatabaseException error);
+
+  /** Returns whether the running command can have no lasting effect without another command. */
+  boolean isCommandDiscardable();
 
   /** Returns the {@link StatusFlags} for the result that is being written. */
   int getStatusFlags();

@@ -26,13 +26,15 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The server side of one client connection. It runs one command at a time, and buffers pipelined
- * ones up to a limit. All methods run on the channel's event loop.
+ * ones up to a limit. Commands that arrived before a disconnect still run, without output. All
+ * methods run on the channel's event loop.
  */
 // Failures of channel operations close the channel, which channelInactive handles.
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class MysqlConnection extends ChannelInboundHandlerAdapter {
   private static final Logger LOGGER = LoggerFactory.getLogger(MysqlConnection.class);
   private static final int MAX_PIPELINED_BYTES = 64 * 1024;
+  private static final int QUIT_PACKET_BYTES = PacketDecoder.HEADER_LENGTH + 1;
 
   private final Channel channel;
   private final int id;
@@ -51,6 +53,10 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
   private boolean isCommandRunning;
   private boolean isProcessingInput;
   private boolean isClosed;
+
+  /** Whether the channel has closed before {@link #isClosed}, with commands left to finish. */
+  private boolean isDisconnected;
+
   private Cancellable loginTimeout = Cancellable.NONE;
   private Cancellable writeTimeout = Cancellable.NONE;
   private Cancellable idleCheck = Cancellable.NONE;
@@ -81,6 +87,10 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
     return id;
   }
 
+  public Channel getChannel() {
+    return channel;
+  }
+
   public String getClientAddress() {
     return channel.remoteAddress() instanceof InetSocketAddress address
         ? NetUtil.toSocketAddressString(address)
@@ -108,7 +118,7 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
 
   /** Returns false while the handler should wait for {@link CommandHandler#resumeOutput}. */
   public boolean isWritable() {
-    return channel.isWritable();
+    return (isDisconnected ? !isClosed : channel.isWritable()) && !responses.isWaitingForFile();
   }
 
   /** Returns the time since a command last started or ended. */
@@ -133,7 +143,9 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
 
   /** Sends {@code error} and closes. Before {@link #start}, it takes the greeting's place. */
   public void closeWithError(DatabaseException error) {
-    if (!isClosed) {
+    if (isDisconnected) {
+      close();
+    } else if (!isClosed) {
       responses.writeErrorPacket(error);
       packets.flush();
       isClosed = true;
@@ -145,6 +157,10 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
   }
 
   public void close() {
+    if (isDisconnected && !isClosed) {
+      // The handler may be the caller, and must not be entered again.
+      channel.eventLoop().execute(this::releaseResources);
+    }
     isClosed = true;
     packets.flush();
     channel.close();
@@ -163,13 +179,12 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
-    if (isClosed) {
+    if (isClosed || isDisconnected) {
       return;
     }
     writeTimeout.cancel();
     if (channel.isWritable()) {
-      // The event can fire inside a write, where the handler must not be entered again.
-      channel.eventLoop().execute(this::resumeOutput);
+      scheduleOutput();
     } else {
       writeTimeout = scheduleClose(settings.writeTimeout());
     }
@@ -177,26 +192,24 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    isClosed = true;
-    loginTimeout.cancel();
+    if (isClosed || !hasUnfinishedWork()) {
+      releaseResources();
+      return;
+    }
+    isDisconnected = true;
     writeTimeout.cancel();
-    idleCheck.cancel();
-    takeInput().release();
-    decoder.releaseMemory();
-    dispatcher.closeStatements();
-    getHandler().close();
-    packets.flush();
+    writeTimeout = scheduleClose(settings.writeTimeout());
+    resumeOutput();
   }
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     if (cause instanceof IOException || cause instanceof DecoderException) {
       LOGGER.debug("Connection {} failed", id, cause);
+      channel.close();
     } else {
-      LOGGER.error("Closing connection {} after an internal error", id, cause);
+      closeAfterInternalError(cause);
     }
-    isClosed = true;
-    channel.close();
   }
 
   CommandHandler getHandler() {
@@ -256,11 +269,41 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  /** Uses a task: the caller can be inside a write, where the handler must not be entered again. */
+  void scheduleOutput() {
+    channel.eventLoop().execute(this::resumeOutput);
+  }
+
   private void resumeOutput() {
     if (!isClosed) {
+      dispatcher.resumeFetch();
       getHandler().resumeOutput();
       processInput();
     }
+  }
+
+  /** Returns whether the running command, or one buffered behind it, can change data. */
+  private boolean hasUnfinishedWork() {
+    return isAuthenticated
+        && isCommandRunning
+        && (input.readableBytes() > QUIT_PACKET_BYTES || !getHandler().isCommandDiscardable());
+  }
+
+  private void closeAfterInternalError(Throwable cause) {
+    LOGGER.error("Closing connection {} after an internal error", id, cause);
+    close();
+  }
+
+  private void releaseResources() {
+    isClosed = true;
+    loginTimeout.cancel();
+    writeTimeout.cancel();
+    idleCheck.cancel();
+    takeInput().release();
+    decoder.releaseMemory();
+    dispatcher.closeStatements();
+    getHandler().close();
+    packets.flush();
   }
 
   private void processInput() {
@@ -273,7 +316,7 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
     } catch (DatabaseException e) {
       closeWithError(e);
     } catch (RuntimeException e) {
-      channel.pipeline().fireExceptionCaught(e);
+      closeAfterInternalError(e);
     } finally {
       isProcessingInput = false;
     }
@@ -285,6 +328,12 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
     } else {
       takeInput().release();
     }
+    if (isDisconnected) {
+      if (!hasUnfinishedWork()) {
+        close();
+      }
+      return;
+    }
     // Reading continues during a command, so that a disconnect interrupts it.
     boolean hasRoom = input.readableBytes() < MAX_PIPELINED_BYTES;
     if (hasRoom != channel.config().isAutoRead()) {
@@ -293,7 +342,7 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void runBufferedCommands() {
-    while (!isCommandRunning && !isClosed && input.isReadable() && channel.isWritable()) {
+    while (!isCommandRunning && !isClosed && input.isReadable() && isWritable()) {
       int maxBytes =
           isAuthenticated ? settings.maxPacketBytes() : PacketDecoder.SMALL_PAYLOAD_BYTES;
       byte[] payload = decoder.readPayload(input, maxBytes);
@@ -319,7 +368,7 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
       if (e.hasCode(ProtocolError.MALFORMED_PACKET)) {
         throw e;
       }
-      responses.writeError(e);
+      getHandler().failCommand(e);
     }
   }
 

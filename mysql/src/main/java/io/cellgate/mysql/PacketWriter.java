@@ -100,6 +100,10 @@ final class PacketWriter {
   // A failed write reaches the connection's exception handler through the void promise.
   @SuppressWarnings("FutureReturnValueIgnored")
   private void sendBuffer(ByteBuf output) {
-    channel.writeAndFlush(output, channel.voidPromise());
+    if (channel.isActive()) {
+      channel.writeAndFlush(output, channel.voidPromise());
+    } else {
+      output.release();
+    }
   }
 }

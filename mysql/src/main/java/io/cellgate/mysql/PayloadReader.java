@@ -18,6 +18,13 @@ final class PayloadReader {
     return payload[skip(1)] & 0xFF;
   }
 
+  /** Consumes the next byte if it is {@code expected}. */
+  boolean acceptByte(int expected) {
+    boolean isMatch = hasRemaining() && payload[offset] == (byte) expected;
+    offset += isMatch ? 1 : 0;
+    return isMatch;
+  }
+
   /** Reads an unsigned little-endian integer of {@code length} bytes. */
   long readInteger(int length) {
     return WireFormat.getInteger(payload, skip(length), length);

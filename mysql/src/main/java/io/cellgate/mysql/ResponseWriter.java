@@ -7,6 +7,7 @@ import io.cellgate.core.error.DatabaseException;
 import io.netty.buffer.ByteBuf;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the results of a connection's current command. The command ends with an error, or with a
@@ -27,11 +28,28 @@ public final class ResponseWriter {
 
   private final MysqlConnection connection;
   private final PacketWriter packets;
+  private @Nullable SingleByteCharacterSet characterSet;
   private boolean isBinary;
+
+  /** The {@link StatusFlags} of the current command, besides the session's. */
+  private int commandFlags;
+
+  /** The prepared statement that the current command executes. */
+  private @Nullable StatementBinding statement;
+
+  private boolean opensCursor;
+
+  /** Receives the rows of the current command instead of the client. */
+  private @Nullable Cursor cursor;
 
   ResponseWriter(MysqlConnection connection, PacketWriter packets) {
     this.connection = connection;
     this.packets = packets;
+  }
+
+  /** Sets the character set of text in result sets. Null stands for UTF-8. */
+  public void setCharacterSet(@Nullable SingleByteCharacterSet characterSet) {
+    this.characterSet = characterSet;
   }
 
   public void writeOk() {
@@ -45,25 +63,36 @@ public final class ResponseWriter {
 
   /** Ends the command with {@code error}, also in the middle of a result set. */
   public void writeError(DatabaseException error) {
+    if (cursor != null) {
+      cursor.close();
+      cursor = null;
+    }
     writeErrorPacket(error);
     connection.finishFailedCommand();
   }
 
   public void beginResultSet(ResultColumns columns) {
-    writeLengthEncoded(packets.beginPacket(), columns.getCount());
-    packets.endPacket();
-    writeColumns(columns);
+    if (statement != null && statement.updateColumnCount(columns.getCount())) {
+      commandFlags |= StatusFlags.METADATA_CHANGED;
+    }
+    if (statement != null && opensCursor) {
+      cursor = statement.openCursor(connection, columns);
+    } else {
+      writeColumnCount(columns);
+      writeColumns(columns);
+    }
   }
 
   /** Writes a row that is given in the format of the text protocol. */
   public void writeRow(ResultColumns columns, byte[] row, int offset, int length) {
-    ByteBuf output = packets.beginPacket();
-    if (isBinary) {
-      BinaryRowEncoder.writeRow(output, columns, row, offset);
+    if (cursor != null) {
+      cursor.addRow(row, offset, length);
+    } else if (characterSet == null) {
+      writeRowPacket(columns, row, offset, length);
     } else {
-      output.writeBytes(row, offset, length);
+      byte[] converted = characterSet.convertRow(columns, row, offset);
+      writeRowPacket(columns, converted, 0, converted.length);
     }
-    packets.endPacket();
   }
 
   public void endResultSet() {
@@ -71,6 +100,18 @@ public final class ResponseWriter {
   }
 
   public void endResultSet(long warningCount) {
+    if (cursor != null) {
+      try {
+        cursor.finishResult();
+      } catch (DatabaseException e) {
+        connection.getHandler().failCommand(e);
+        return;
+      }
+      writeColumnCount(cursor.getColumns());
+      writeDefinitions(cursor.getColumns());
+      commandFlags |= StatusFlags.CURSOR_EXISTS;
+      cursor = null;
+    }
     endResult(
         connection.hasCapability(Capabilities.DEPRECATE_EOF)
             ? writeOkPacket(EOF_HEADER, 0, 0, warningCount, "")
@@ -88,9 +129,27 @@ public final class ResponseWriter {
     endResultSet();
   }
 
-  /** Selects the row format for the current command. */
-  void setBinary(boolean isBinary) {
+  /** {@code isBinary} selects the row format. */
+  void beginCommand(boolean isBinary) {
     this.isBinary = isBinary;
+    commandFlags = 0;
+    statement = null;
+  }
+
+  /** Notes that the current command executes {@code statement}. */
+  void setStatement(StatementBinding statement, boolean opensCursor) {
+    this.statement = statement;
+    this.opensCursor = opensCursor;
+  }
+
+  /** Returns whether further rows would pile up in memory before a cursor's file. */
+  boolean isWaitingForFile() {
+    return cursor != null && cursor.isWaitingForFile();
+  }
+
+  void endFetch(int statusFlag) {
+    commandFlags |= statusFlag;
+    endResultSet();
   }
 
   void writePrepareResult(int statementId, int parameterCount, ResultColumns columns) {
@@ -131,8 +190,28 @@ public final class ResponseWriter {
     packets.endPacket();
   }
 
+  private void writeRowPacket(ResultColumns columns, byte[] row, int offset, int length) {
+    ByteBuf output = packets.beginPacket();
+    if (isBinary) {
+      BinaryRowEncoder.writeRow(output, columns, row, offset);
+    } else {
+      output.writeBytes(row, offset, length);
+    }
+    packets.endPacket();
+  }
+
+  private void writeColumnCount(ResultColumns columns) {
+    writeLengthEncoded(packets.beginPacket(), columns.getCount());
+    packets.endPacket();
+  }
+
+  private void writeDefinitions(ResultColumns columns) {
+    packets.writePackets(
+        (characterSet == null ? columns : characterSet.convertColumns(columns)).getPackets());
+  }
+
   private void writeColumns(ResultColumns columns) {
-    packets.writePackets(columns.getPackets());
+    writeDefinitions(columns);
     if (!connection.hasCapability(Capabilities.DEPRECATE_EOF)) {
       writeEofPacket(0);
     }
@@ -147,7 +226,9 @@ public final class ResponseWriter {
             ? handler.takeStateChanges()
             : List.of();
     int status =
-        handler.getStatusFlags() | (changes.isEmpty() ? 0 : StatusFlags.SESSION_STATE_CHANGED);
+        handler.getStatusFlags()
+            | commandFlags
+            | (changes.isEmpty() ? 0 : StatusFlags.SESSION_STATE_CHANGED);
     ByteBuf output = packets.beginPacket().writeByte(header);
     writeLengthEncoded(output, affectedRows);
     writeLengthEncoded(output, lastInsertId);
@@ -165,7 +246,7 @@ public final class ResponseWriter {
 
   /** Returns the status flags that it wrote. */
   private int writeEofPacket(long warningCount) {
-    int status = connection.getHandler().getStatusFlags();
+    int status = connection.getHandler().getStatusFlags() | commandFlags;
     packets
         .beginPacket()
         .writeByte(EOF_HEADER)

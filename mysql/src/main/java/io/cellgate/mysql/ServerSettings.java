@@ -19,4 +19,5 @@ public record ServerSettings(
     int maxPreparedStatements,
     Duration loginTimeout,
     Duration writeTimeout,
-    MemoryBudget memoryBudget) {}
+    MemoryBudget memoryBudget,
+    CursorStorage cursorStorage) {}

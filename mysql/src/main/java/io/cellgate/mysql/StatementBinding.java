@@ -6,7 +6,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The parameter types and long data that a client has sent for one prepared statement. */
+/** The protocol state of one prepared statement: parameter types, long data and cursor. */
 final class StatementBinding {
   private static final int UNSIGNED_FLAG = 0x80;
 
@@ -22,13 +22,52 @@ final class StatementBinding {
   /** COM_STMT_SEND_LONG_DATA has no response, so its error waits for the next execution. */
   private @Nullable DatabaseException longDataError;
 
-  StatementBinding(PreparedStatement statement, ServerSettings settings) {
+  private int columnCount;
+  private @Nullable Cursor cursor;
+
+  StatementBinding(PreparedStatement statement, int columnCount, ServerSettings settings) {
+    this.columnCount = columnCount;
     this.statement = statement;
     this.settings = settings;
   }
 
   PreparedStatement getStatement() {
     return statement;
+  }
+
+  /** Returns whether {@code newCount} differs from the count that the client last received. */
+  boolean updateColumnCount(int newCount) {
+    boolean isChanged = newCount != columnCount && columnCount > 0;
+    columnCount = newCount;
+    return isChanged;
+  }
+
+  Cursor openCursor(MysqlConnection connection, ResultColumns columns) {
+    cursor = new Cursor(connection, settings, columns);
+    if (connection.isClosed()) {
+      cursor.close();
+    }
+    return cursor;
+  }
+
+  Cursor getCursor() {
+    if (cursor == null || cursor.isClosed()) {
+      throw ProtocolError.NO_OPEN_CURSOR.toException("The statement has no open cursor");
+    }
+    return cursor;
+  }
+
+  void closeCursor() {
+    if (cursor != null) {
+      cursor.close();
+      cursor = null;
+    }
+  }
+
+  /** Releases the long data and the cursor. */
+  void reset() {
+    clearLongData();
+    closeCursor();
   }
 
   void appendLongData(int parameterIndex, byte[] data) {
@@ -57,7 +96,7 @@ final class StatementBinding {
     longData.computeIfAbsent(parameterIndex, _ -> new ByteWriter()).writeRaw(data);
   }
 
-  void clearLongData() {
+  private void clearLongData() {
     if (longData != null) {
       settings.memoryBudget().release(longDataBytes);
       longDataBytes = 0;

@@ -21,7 +21,7 @@ final class StatementTable {
   }
 
   /** Returns the id of the added {@code statement}, or throws if it exceeds a limit. */
-  int addStatement(PreparedStatement statement, int textLength) {
+  int addStatement(PreparedStatement statement, int columnCount, int textLength) {
     if (entries.size() >= settings.maxPreparedStatements()) {
       throw ProtocolError.TOO_MANY_PREPARED_STATEMENTS.toException(
           "Connection has max_prepared_stmt_count (" + entries.size() + ") prepared statements");
@@ -35,7 +35,8 @@ final class StatementTable {
     do {
       lastId++;
     } while (lastId == 0 || entries.containsKey(lastId));
-    entries.put(lastId, new Entry(new StatementBinding(statement, settings), reservedBytes));
+    entries.put(
+        lastId, new Entry(new StatementBinding(statement, columnCount, settings), reservedBytes));
     return lastId;
   }
 
@@ -66,7 +67,7 @@ final class StatementTable {
   }
 
   private void releaseMemory(Entry entry) {
-    entry.binding().clearLongData();
+    entry.binding().reset();
     settings.memoryBudget().release(entry.reservedBytes());
   }
 }

@@ -1,6 +1,7 @@
 package io.cellgate.mysql;
 
 import io.cellgate.core.auth.PasswordHash;
+import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +19,10 @@ final class EchoHandler implements CommandHandler {
   boolean delaysResponses;
   List<StateChange> stateChanges = List.of();
   Object[] lastParameters;
+
+  /** What a prepared statement returns; null for an OK packet. */
+  List<byte[]> rows;
+
   int closeCount;
   private final ResponseWriter responses;
 
@@ -32,7 +37,7 @@ final class EchoHandler implements CommandHandler {
   }
 
   @Override
-  public void logIn(String user, String database) {
+  public void logIn(String user, String database, int collationId) {
     responses.writeOk();
   }
 
@@ -65,7 +70,13 @@ final class EchoHandler implements CommandHandler {
           @Override
           public void execute(Object[] parameters) {
             lastParameters = parameters;
-            responses.writeOk();
+            if (rows == null) {
+              responses.writeOk();
+              return;
+            }
+            responses.beginResultSet(COLUMNS);
+            rows.forEach(row -> responses.writeRow(COLUMNS, row, 0, row.length));
+            responses.endResultSet();
           }
         },
         ResultColumns.NONE);
@@ -94,6 +105,16 @@ final class EchoHandler implements CommandHandler {
   @Override
   public String getStatistics() {
     return "Uptime: 1";
+  }
+
+  @Override
+  public void failCommand(DatabaseException error) {
+    responses.writeError(error);
+  }
+
+  @Override
+  public boolean isCommandDiscardable() {
+    return true;
   }
 
   @Override

@@ -51,13 +51,6 @@ class MysqlConnectionTest {
   }
 
   @Test
-  void gbkClientIsRefused() {
-    WireClient client = new WireClient();
-    client.sendLogin(0, 28, HandshakeResponse.SHA1_PLUGIN, client.scramble(EchoHandler.PASSWORD));
-    assertThat(client.readErrorCode()).isEqualTo(1235);
-  }
-
-  @Test
   void loginTimeoutClosesOnlyUnauthenticatedConnections() {
     WireClient silent = new WireClient();
     WireClient authenticated = WireClient.connect(0);

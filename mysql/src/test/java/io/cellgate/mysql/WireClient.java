@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
@@ -19,6 +20,7 @@ final class WireClient {
       Capabilities.PROTOCOL_41 | Capabilities.SECURE_CONNECTION | Capabilities.PLUGIN_AUTH;
   static final int MAX_PACKET_BYTES = 40 << 20;
   static final long BUDGET_BYTES = 64 << 20;
+  static final int CURSOR_BYTES = 1 << 20;
   static final int MAX_STATEMENTS = 3;
   static final Duration LOGIN_TIMEOUT = Duration.ofSeconds(10);
 
@@ -43,7 +45,9 @@ final class WireClient {
             MAX_STATEMENTS,
             LOGIN_TIMEOUT,
             Duration.ofSeconds(60),
-            budget);
+            budget,
+            new CursorStorage(
+                Path.of(System.getProperty("java.io.tmpdir")), CURSOR_BYTES, Runnable::run));
     MysqlConnection connection =
         new MysqlConnection(channel, 7, settings, new ResponseBatch(Runnable::run));
     handler = new EchoHandler(connection.getResponses());

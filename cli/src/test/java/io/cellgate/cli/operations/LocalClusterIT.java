@@ -1,5 +1,6 @@
 package io.cellgate.cli.operations;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -20,6 +21,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -195,7 +197,14 @@ class LocalClusterIT {
             "cellgate_info{id=\"router-a-0\",site=\"a\"} 1", "cellgate_router_cut_age_seconds ");
     assertThat(metrics.lines())
         .allMatch(line -> line.matches("# TYPE \\w+ (counter|gauge)|\\w+(\\{.*})? [-+.\\w]+"));
-    assertThat(fetchPage("router-a-0", "status.json").body()).contains("\"id\":\"shard-0-c-0\"");
+    assertThat(fetchPage("router-a-0", "status.json", "root:" + cluster.getPassword()).body())
+        .contains("\"id\":\"shard-0-c-0\"");
+    for (String path : List.of("", "status.json")) {
+      assertThat(fetchPage("router-a-0", path).statusCode()).isEqualTo(401);
+      for (String login : List.of("root:wrong", "root", "nobody:" + cluster.getPassword())) {
+        assertThat(fetchPage("router-a-0", path, login).statusCode()).isEqualTo(401);
+      }
+    }
     assertThat(fetchPage("router-a-0", "secrets/root.password").statusCode()).isEqualTo(404);
   }
 
@@ -236,9 +245,19 @@ class LocalClusterIT {
   }
 
   private HttpResponse<String> fetchPage(String id, String path) throws Exception {
+    return fetchPage(id, path, null);
+  }
+
+  /** {@code login} is "user:password", or null for none. */
+  private HttpResponse<String> fetchPage(String id, String path, String login) throws Exception {
     URI uri = URI.create(cluster.getConfig().getHttpUrl(cluster.getConfig().getProcess(id)) + path);
+    HttpRequest.Builder request = HttpRequest.newBuilder(uri);
+    if (login != null) {
+      request.header(
+          "Authorization", "Basic " + Base64.getEncoder().encodeToString(login.getBytes(UTF_8)));
+    }
     try (HttpClient client = HttpClient.newHttpClient()) {
-      return client.send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofString());
+      return client.send(request.build(), HttpResponse.BodyHandlers.ofString());
     }
   }
 }

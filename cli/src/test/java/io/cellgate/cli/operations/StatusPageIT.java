@@ -63,19 +63,21 @@ class StatusPageIT {
     ClusterStatus status = createStatus(TestConfigs.createConfig(Path.of("unused"), 256));
     AtomicBoolean failing = new AtomicBoolean();
     StatusPage page =
-        new StatusPage(() -> {
-          if (failing.get()) {
-            throw new IllegalStateException("injected failure");
-          }
-          return status;
-        });
+        new StatusPage(
+            () -> {
+              if (failing.get()) {
+                throw new IllegalStateException("injected failure");
+              }
+              return status;
+            },
+            (user, password) -> user.equals("ann") && password.equals("secret"));
     int port =
         new HttpEndpoint(page.getPages(), null)
             .bind(
                 loops.getLoops().getFirst(),
                 new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0));
     browser = startBrowser();
-    browser.get("http://127.0.0.1:" + port + "/");
+    browser.get("http://ann:secret@127.0.0.1:" + port + "/");
     Waiting.waitUntil("the status is shown", () -> getText("updated").startsWith("Updated"));
 
     assertThat(getText("summary"))

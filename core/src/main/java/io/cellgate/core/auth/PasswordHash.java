@@ -52,6 +52,10 @@ public final class PasswordHash {
     return VERSION_PREFIX + format.formatHex(doubleSha256) + format.formatHex(doubleSha1);
   }
 
+  public boolean verifyPassword(String password) {
+    return MessageDigest.isEqual(doubleSha256, compute(password).doubleSha256);
+  }
+
   /** Verifies a caching_sha2_password {@code response} to {@code nonce}. */
   public boolean verifySha256Response(byte[] nonce, byte[] response) {
     return verifyResponse(

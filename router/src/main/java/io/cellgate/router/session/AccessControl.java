@@ -1,5 +1,6 @@
 package io.cellgate.router.session;
 
+import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.AccessLevel;
 import io.cellgate.sql.ast.DdlStatement;
@@ -15,28 +16,55 @@ public final class AccessControl {
   private AccessControl() {}
 
   static void checkStatement(Statement statement, SessionState state) {
-    checkAccess(getRequiredLevel(statement, state.getUser()), state);
-  }
-
-  public static void checkAccess(AccessLevel required, SessionState state) {
-    if (required != AccessLevel.NONE && !state.hasAccess(required)) {
-      SqlError error =
-          required == AccessLevel.ADMIN ? SqlError.RIGHTS_REQUIRED : SqlError.COMMAND_DENIED;
-      throw error.toException(
-          "Command denied to user '%s': it needs %s rights"
-              .formatted(
-                  state.getUser(), required.name().toLowerCase(Locale.ROOT).replace('_', '-')));
+    AccessLevel required = getRequiredLevel(statement, state.getUser());
+    if (required != null && !state.hasAccess(required)) {
+      throw createError(getErrorCode(statement), required, state);
     }
   }
 
-  private static AccessLevel getRequiredLevel(Statement statement, String user) {
+  public static void checkAccess(AccessLevel required, SessionState state) {
+    if (!state.hasAccess(required)) {
+      throw createError(SqlError.COMMAND_DENIED, required, state);
+    }
+  }
+
+  private static DatabaseException createError(
+      SqlError code, AccessLevel required, SessionState state) {
+    String reason =
+        state.hasAccess(AccessLevel.NONE)
+            ? "it needs " + required.name().toLowerCase(Locale.ROOT).replace('_', '-') + " rights"
+            : "the account of this connection was dropped";
+    return code.toException("Command denied to user '" + state.getUser() + "': " + reason);
+  }
+
+  private static SqlError getErrorCode(Statement statement) {
+    return switch (statement) {
+      case DdlStatement.CreateDatabase _,
+          DdlStatement.AlterDatabase _,
+          DdlStatement.DropDatabase _ ->
+          SqlError.DATABASE_ACCESS_DENIED;
+      case DdlStatement.CreateUser _,
+          DdlStatement.AlterUser _,
+          DdlStatement.DropUsers _,
+          DdlStatement.Grant _,
+          DdlStatement.Revoke _,
+          DdlStatement.FlushPrivileges _ ->
+          SqlError.RIGHTS_REQUIRED;
+      case ShowStatement show when show.subject() == ShowStatement.Subject.GRANTS ->
+          SqlError.RIGHTS_REQUIRED;
+      default -> SqlError.COMMAND_DENIED;
+    };
+  }
+
+  /** Returns null if even the connection of a dropped account may run {@code statement}. */
+  private static @Nullable AccessLevel getRequiredLevel(Statement statement, String user) {
     return switch (statement) {
       case Select select when select.lock() != Select.Lock.NONE -> AccessLevel.READ_WRITE;
-      case Select select -> select.from() == null ? AccessLevel.NONE : AccessLevel.READ_ONLY;
+      case Select select -> select.from() == null ? null : AccessLevel.READ_ONLY;
       case Statement.Insert _, Statement.Update _, Statement.Delete _ -> AccessLevel.READ_WRITE;
       case SessionStatement.Begin begin when begin.consistentSnapshot() -> AccessLevel.READ_ONLY;
       case SessionStatement.ShowCut _, Statement.Explain _ -> AccessLevel.READ_ONLY;
-      case SessionStatement _ -> AccessLevel.NONE;
+      case SessionStatement _ -> null;
       case ShowStatement show when show.subject() == ShowStatement.Subject.GRANTS ->
           getAccountLevel(show.name(), user);
       case ShowStatement _ -> AccessLevel.READ_ONLY;

@@ -1,5 +1,7 @@
 package io.cellgate.router.session;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.cellgate.core.position.PositionToken;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.shard.Cluster;
@@ -16,6 +18,8 @@ import java.util.Map;
 
 /** What the sessions of one event loop share. Only that loop uses its mutable members. */
 final class LoopState {
+  private static final long CLIENT_CHECK_INTERVAL_NANOS = SECONDS.toNanos(5);
+
   final EventLoop loop;
   final LoopPacer pacer;
   final ResponseBatch responseBatch;
@@ -46,6 +50,12 @@ final class LoopState {
       encodedPosition = position;
     }
     return encodedToken;
+  }
+
+  /** Closes the sessions that hold locks or a snapshot for a lost host, now and periodically. */
+  void checkClients() {
+    sessions.values().stream().filter(Session::isAbandoned).toList().forEach(Session::disconnect);
+    loop.schedule(CLIENT_CHECK_INTERVAL_NANOS, this::checkClients);
   }
 
   void closeSessions() {

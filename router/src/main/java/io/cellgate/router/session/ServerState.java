@@ -6,7 +6,10 @@ import io.cellgate.core.runtime.Counters;
 import io.cellgate.mysql.MemoryBudget;
 import io.cellgate.router.variables.SessionSettings;
 import io.cellgate.router.variables.SystemVariables;
+import io.cellgate.sql.ast.AccessLevel;
+import io.cellgate.sql.catalog.Account;
 import io.cellgate.sql.catalog.AutoIncrementAllocator;
+import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.CatalogCache;
 import io.cellgate.sql.execution.QueryResources;
 import java.nio.file.Path;
@@ -33,10 +36,12 @@ final class ServerState {
   final Semaphore transactionPermits;
   final Semaphore longSnapshotPermits;
   final @Nullable ReadLog readLog;
+  private final Account rootAccount;
   private final long startNanos;
 
   ServerState(SqlServerOptions options, List<SqlLoop> sqlLoops, Counters processCounters) {
     this.options = options;
+    rootAccount = new Account(Account.ROOT_USER, 0, options.rootPassword(), AccessLevel.ADMIN);
     loops =
         sqlLoops.stream().map(loop -> new LoopState(loop, options.clusterId(), catalogs)).toList();
     counters = new SessionCounters(processCounters);
@@ -49,6 +54,10 @@ final class ServerState {
     Path readLogFile = options.readLog();
     readLog = readLogFile == null ? null : new ReadLog(readLogFile, counters.droppedReadLogRecords);
     startNanos = loops.getFirst().loop.nanoTime();
+  }
+
+  @Nullable Account findAccount(Catalog catalog, String user) {
+    return user.equals(Account.ROOT_USER) ? rootAccount : catalog.findAccount(user);
   }
 
   int getConnectionCount() {

@@ -9,6 +9,7 @@ import io.cellgate.mysql.PreparedStatement;
 import io.cellgate.mysql.ResultColumns;
 import io.cellgate.mysql.StateChange;
 import io.cellgate.mysql.StatusFlags;
+import io.cellgate.router.variables.CharacterSets;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.AccessLevel;
 import io.cellgate.sql.ast.DdlStatement;
@@ -22,23 +23,27 @@ import io.cellgate.sql.parser.NormalizedStatement;
 import io.cellgate.sql.parser.ParsedStatement;
 import io.cellgate.sql.parser.Parser;
 import io.cellgate.sql.type.Literals;
+import io.cellgate.transport.netty.PeerLiveness;
 import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the protocol commands of one connection into statements. */
 final class Session implements CommandHandler {
-
   private final ServerState server;
   private final MysqlConnection connection;
   private final SessionState state;
   private final TransactionState transaction;
   private final Responder responder;
   private final StatementDispatcher dispatcher;
+
+  /** The account of the last password check, which {@link #logIn} follows. */
+  private Principal verifiedPrincipal = Principal.NONE;
 
   Session(ServerState server, LoopState loop, MysqlConnection connection) {
     this.server = server;
@@ -52,35 +57,34 @@ final class Session implements CommandHandler {
   @Override
   public void verifyPassword(
       String user, Predicate<PasswordHash> isMatch, Callback<Boolean> callback) {
-    Predicate<Catalog> isAccepted =
+    Function<Catalog, @Nullable Account> findMatch =
         catalog -> {
-          Account account = catalog.findAccount(user);
-          return account != null && isMatch.test(account.passwordHash());
+          Account account = server.findAccount(catalog, user);
+          return account != null && isMatch.test(account.passwordHash()) ? account : null;
         };
-    Consumer<Boolean> respond =
-        result -> {
-          server.counters.failedLogins.add(result ? 0 : 1);
-          callback.onSuccess(result);
+    Consumer<@Nullable Account> respond =
+        account -> {
+          verifiedPrincipal = account == null ? Principal.NONE : new Principal(user, account.id());
+          server.counters.failedLogins.add(account == null ? 1 : 0);
+          callback.onSuccess(account != null);
         };
-    if (user.equals(SessionState.ROOT_USER)) {
-      respond.accept(isMatch.test(server.options.rootPassword()));
-    } else if (hasRights(user) && isAccepted.test(state.getCatalog())) {
-      respond.accept(true);
+    Account cached = findMatch.apply(state.getCatalog());
+    // An account without rights may have been cached between its CREATE USER and its GRANT.
+    if (user.equals(Account.ROOT_USER) || (cached != null && cached.level() != AccessLevel.NONE)) {
+      responder.runGuarded(() -> respond.accept(cached));
     } else {
-      state.loop.accounts.checkLogin(isAccepted, responder.continueWith(respond));
+      state.loop.accounts.checkLogin(
+          catalog -> findMatch.apply(catalog) != null,
+          responder.continueWith(isAccepted ->
+              respond.accept(isAccepted ? findMatch.apply(state.getCatalog()) : null)));
     }
   }
 
-  /** An account without rights may have been cached between its CREATE USER and its GRANT. */
-  private boolean hasRights(String user) {
-    Account account = state.getCatalog().findAccount(user);
-    return account != null && account.level() != AccessLevel.NONE;
-  }
-
   @Override
-  public void logIn(String user, String database) {
+  public void logIn(String user, String database, int collationId) {
     state.loop.admission.recordLogin();
-    state.reset(user);
+    CharacterSets.getCollationName(collationId);
+    state.reset(verifiedPrincipal);
     if (database.isEmpty()) {
       state.setDatabase(null);
       responder.sendOk();
@@ -132,7 +136,7 @@ final class Session implements CommandHandler {
 
   @Override
   public void resetSession() {
-    state.reset(state.getUser());
+    state.reset(state.getPrincipal());
     responder.sendOk();
   }
 
@@ -143,6 +147,16 @@ final class Session implements CommandHandler {
             server.getUptimeSeconds(),
             server.getConnectionCount(),
             server.counters.statements.sum());
+  }
+
+  @Override
+  public void failCommand(DatabaseException error) {
+    responder.sendError(error);
+  }
+
+  @Override
+  public boolean isCommandDiscardable() {
+    return dispatcher.isRunningWithoutCommit() && !responder.hasNextStatement();
   }
 
   @Override
@@ -176,9 +190,19 @@ final class Session implements CommandHandler {
     connection.close();
   }
 
-  /** Returns false, and does nothing, unless {@code isPermitted} accepts this session's user. */
-  boolean kill(Predicate<String> isPermitted, boolean isQueryOnly) {
-    if (!isPermitted.test(state.getUser())) {
+  /** Returns whether the session holds a transaction or statement for a host that is gone. */
+  boolean isAbandoned() {
+    return (transaction.isOpen() || dispatcher.isRunningWithoutCommit())
+        && PeerLiveness.isUnresponsive(connection.getChannel());
+  }
+
+  Principal getPrincipal() {
+    return state.getPrincipal();
+  }
+
+  /** Returns false, and does nothing, unless {@code isPermitted} accepts this session's account. */
+  boolean kill(Predicate<Principal> isPermitted, boolean isQueryOnly) {
+    if (!isPermitted.test(getPrincipal())) {
       return false;
     }
     if (isQueryOnly) {
@@ -190,7 +214,6 @@ final class Session implements CommandHandler {
   }
 
   ConnectionStatus getStatus() {
-
     return new ConnectionStatus(
         connection.getId(),
         state.getUser(),

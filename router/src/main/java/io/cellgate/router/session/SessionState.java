@@ -36,8 +36,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What a connection remembers between statements. */
 public final class SessionState implements StatementEnvironment, VariableReader {
-  static final String ROOT_USER = "root";
-
   final ServerState server;
   final LoopState loop;
   final MysqlConnection connection;
@@ -50,7 +48,7 @@ public final class SessionState implements StatementEnvironment, VariableReader 
   boolean isLoadingTable;
 
   private SessionSettings settings;
-  private String user = "";
+  private Principal principal = Principal.NONE;
   private @Nullable String database;
 
   /** The default database of the running statement, which a prepared one keeps from PREPARE. */
@@ -74,10 +72,10 @@ public final class SessionState implements StatementEnvironment, VariableReader 
   }
 
   /** Leaves nothing of the previous borrower but the database and the observed position. */
-  void reset(String newUser) {
+  void reset(Principal newPrincipal) {
     transaction.end();
     isLoadingTable = false;
-    user = newUser;
+    principal = newPrincipal;
     settings = server.defaultSettings;
     connection.setIdleTimeout(settings.getIdleTimeout());
     userVariables.clear();
@@ -113,16 +111,19 @@ public final class SessionState implements StatementEnvironment, VariableReader 
   }
 
   String getUser() {
-    return user;
+    return principal.user();
+  }
+
+  Principal getPrincipal() {
+    return principal;
   }
 
   /** Looks the account up each time, so that REVOKE and DROP USER affect open connections. */
   boolean hasAccess(AccessLevel required) {
-    if (user.equals(ROOT_USER)) {
-      return true;
-    }
-    Account account = getCatalog().findAccount(user);
-    return account != null && account.level().compareTo(required) >= 0;
+    Account account = server.findAccount(getCatalog(), principal.user());
+    return account != null
+        && account.id() == principal.accountId()
+        && account.level().compareTo(required) >= 0;
   }
 
   Catalog getCatalog() {
@@ -225,7 +226,7 @@ public final class SessionState implements StatementEnvironment, VariableReader 
       case ROW_COUNT -> diagnostics.getRowCount();
       case FOUND_ROWS -> diagnostics.getFoundRows();
       case DATABASE -> statementDatabase;
-      case USER -> user + "@%";
+      case USER -> getUser() + "@%";
       case VERSION -> SystemVariables.VERSION;
       case POSITION_TOKEN -> getToken();
       case CONNECTION_ID -> (long) connection.getId();

@@ -5,11 +5,15 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.Counters;
+import io.cellgate.mysql.CursorStorage;
 import io.cellgate.mysql.MysqlConnection;
 import io.cellgate.mysql.ProtocolError;
 import io.cellgate.mysql.ServerSettings;
 import io.cellgate.router.variables.SystemVariables;
+import io.cellgate.sql.ast.AccessLevel;
+import io.cellgate.sql.catalog.Account;
 import io.cellgate.transport.netty.EventLoops;
+import io.cellgate.transport.netty.PeerLiveness;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelInitializer;
@@ -17,6 +21,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ServerChannel;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +37,8 @@ public final class SqlServer implements AutoCloseable {
 
   /** Bounds how long this router honours an account that another router dropped or restricted. */
   private static final long CATALOG_REFRESH_INTERVAL_NANOS = SECONDS.toNanos(1);
+
+  private static final long MAX_CURSOR_BYTES = 8L << 30;
 
   private final ServerState server;
   private final ServerSettings settings;
@@ -56,7 +63,11 @@ public final class SqlServer implements AutoCloseable {
             limits.maxPreparedStatements(),
             limits.loginTimeout(),
             limits.writeTimeout(),
-            server.memoryBudget);
+            server.memoryBudget,
+            new CursorStorage(
+                Path.of(System.getProperty("java.io.tmpdir")),
+                MAX_CURSOR_BYTES,
+                Thread::startVirtualThread));
     for (int index = 0; index < loops.size(); index++) {
       loopsByChannelLoop.put(loops.get(index).loop().getExecutor(), server.loops.get(index));
     }
@@ -72,11 +83,10 @@ public final class SqlServer implements AutoCloseable {
       ChannelFactory<? extends ServerChannel> channelFactory,
       InetSocketAddress address) {
     Channel channel =
-        EventLoops.createServerBootstrap()
+        PeerLiveness.enableKeepAlive(EventLoops.createServerBootstrap())
             .group(group)
             .channelFactory(channelFactory)
             .option(ChannelOption.SO_REUSEADDR, true)
-            .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childHandler(
                 new ChannelInitializer<Channel>() {
                   @Override
@@ -89,7 +99,19 @@ public final class SqlServer implements AutoCloseable {
             .channel();
     listener = channel;
     server.loops.getFirst().loop.execute(this::refreshCatalog);
+    server.loops.forEach(loop -> loop.loop.execute(loop::checkClients));
     return (InetSocketAddress) channel.localAddress();
+  }
+
+  /** Returns whether {@code user} may read and has {@code password}, by the cached accounts. */
+  public boolean verifyReader(String user, String password) {
+    Account account = server.findAccount(server.catalogs.getCatalog(), user);
+    boolean isAccepted =
+        account != null
+            && account.level() != AccessLevel.NONE
+            && account.passwordHash().verifyPassword(password);
+    server.counters.failedLogins.add(isAccepted ? 0 : 1);
+    return isAccepted;
   }
 
   /** Stops listening and closes every connection. Blocks, so it is not for an event loop. */

@@ -10,6 +10,7 @@ import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.ast.Select;
 import io.cellgate.sql.ast.SessionStatement;
 import io.cellgate.sql.ast.Statement;
+import io.cellgate.sql.catalog.Account;
 import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.DdlExecutor;
 import io.cellgate.sql.type.Numbers;
@@ -45,7 +46,9 @@ final class StatementDispatcher {
       StatementTemplate template, @Nullable Object[] parameters, @Nullable String hintToken) {
     Statement statement = template.getStatement();
     state.setStatementDatabase(template.getDatabase());
-    AccessControl.checkStatement(statement, state);
+    if (!(statement instanceof DdlStatement)) {
+      AccessControl.checkStatement(statement, state);
+    }
     if (state.isLoadingTable && readsRows(statement)) {
       throw SqlError.unsupported("SELECT, UPDATE and DELETE between LOCK TABLES and UNLOCK TABLES");
     }
@@ -56,7 +59,7 @@ final class StatementDispatcher {
       switch (statement) {
         case SessionStatement session ->
             state.getWarnings().runCollecting(() -> executeSessionStatement(session, parameters));
-        case DdlStatement ddl -> commitAndRun(() -> executeDdl(ddl, template.getDatabase()));
+        case DdlStatement ddl -> commitAndRun(() -> authorizeDdl(ddl, template.getDatabase()));
         default -> queries.run(template, parameters);
       }
     });
@@ -99,7 +102,7 @@ final class StatementDispatcher {
   }
 
   void killConnection(long id, boolean isQueryOnly) {
-    Predicate<String> isPermitted = getConnectionFilter();
+    Predicate<Principal> isPermitted = getConnectionFilter();
     Function<LoopState, List<Boolean>> killOnLoop =
         loop -> {
           Session target = id == (int) id ? loop.sessions.get((int) id) : null;
@@ -178,10 +181,25 @@ final class StatementDispatcher {
     state.loop.cluster.getLogIndexes(position, Callback.of(respond, _ -> responder.sendOk()));
   }
 
-  private void executeDdl(DdlStatement statement, @Nullable String database) {
+  /** Uses the newest accounts, so that an account that was just dropped cannot restore itself. */
+  private void authorizeDdl(DdlStatement statement, @Nullable String database) {
     if (transaction.isReadOnly()) {
       throw TransactionState.createReadOnlyError();
     }
+    AccessControl.checkStatement(statement, state);
+    if (state.getUser().equals(Account.ROOT_USER)) {
+      executeDdl(statement, database);
+      return;
+    }
+    state.refreshCatalog(
+        _ -> false,
+        responder.continueWith(_ -> {
+          AccessControl.checkStatement(statement, state);
+          executeDdl(statement, database);
+        }));
+  }
+
+  private void executeDdl(DdlStatement statement, @Nullable String database) {
     Consumer<Long> respond =
         position -> {
           state.raisePosition(position);
@@ -223,12 +241,12 @@ final class StatementDispatcher {
   }
 
   private void showProcessList(boolean isFull, @Nullable Object[] parameters) {
-    Predicate<String> isVisible = getConnectionFilter();
+    Predicate<Principal> isVisible = getConnectionFilter();
     Function<LoopState, List<ConnectionStatus>> listOnLoop =
         loop ->
             loop.sessions.values().stream()
+                .filter(session -> isVisible.test(session.getPrincipal()))
                 .map(Session::getStatus)
-                .filter(status -> isVisible.test(status.user()))
                 .toList();
     state.server.visitLoops(
         listOnLoop,
@@ -253,9 +271,9 @@ final class StatementDispatcher {
     }
   }
 
-  /** Returns a test, by user name, for the connections that this one may see and kill. */
-  private Predicate<String> getConnectionFilter() {
-    return state.hasAccess(AccessLevel.ADMIN) ? _ -> true : state.getUser()::equals;
+  /** Returns a test for the connections that this one may see and kill. */
+  private Predicate<Principal> getConnectionFilter() {
+    return state.hasAccess(AccessLevel.ADMIN) ? _ -> true : state.getPrincipal()::equals;
   }
 
   private void commitAndRun(Runnable next) {

@@ -147,7 +147,7 @@ final class VariableValues {
         .orElseThrow(() -> createError(name, text, "one of " + String.join(", ", choices)));
   }
 
-  private static DatabaseException createError(String name, String text, String expected) {
+  static DatabaseException createError(String name, String text, String expected) {
     return SqlError.WRONG_VARIABLE_VALUE.toException(
         "Variable '%s' can't be set to the value of '%.64s': expected %s"
             .formatted(name, text, expected));

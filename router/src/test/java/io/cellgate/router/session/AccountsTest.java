@@ -81,7 +81,8 @@ class AccountsTest extends SessionFixture {
   void readWriteAccountCannotAdminister() throws SQLException {
     Connection writer = createAccount("SELECT, INSERT, UPDATE, DELETE");
     execute(writer, INCREMENT, "ALTER USER ann IDENTIFIED BY 'new'");
-    assertFails(writer, "DROP TABLE stock", 1227);
+    assertFails(writer, "DROP TABLE stock", 1142);
+    assertFails(writer, "DROP DATABASE app", 1044);
     assertFails(writer, "GRANT ALL ON *.* TO ann", 1227);
     assertFails(writer, "KILL " + queryRow(connection, "SELECT CONNECTION_ID()"), 1095);
     assertThat(queryRows(writer, "SHOW PROCESSLIST")).hasSize(1);
@@ -95,6 +96,30 @@ class AccountsTest extends SessionFixture {
     TestServer.waitUntil(() -> catchThrowable(() -> execute(reader, TOTAL)) != null);
     assertFails(reader, TOTAL, 1142);
     assertFails(reader, "SHOW TABLES", 1142);
+  }
+
+  @Test
+  void connectionOfDroppedAccountGainsNothingFromItsSuccessor() throws SQLException {
+    Connection old = createAccount("SELECT");
+    execute(connection, "DROP USER ann");
+    Connection successor = createAccount("ALL");
+    old.unwrap(JdbcConnection.class).resetServerState();
+    assertFails(old, "DROP TABLE stock", 1142);
+    assertFails(old, INCREMENT, 1142);
+    assertFails(old, "SET PASSWORD = 'taken'", 1227);
+    assertFails(old, "SHOW GRANTS", 1227);
+    assertFails(old, "KILL " + queryRow(successor, "SELECT CONNECTION_ID()"), 1095);
+    assertThat(queryRows(old, "SHOW PROCESSLIST")).hasSize(1);
+    execute(connection, "ALTER USER ann IDENTIFIED BY 'new'");
+    execute(successor, "DROP TABLE stock");
+  }
+
+  @Test
+  void adminDroppedOnAnotherRouterCannotRestoreItself() throws SQLException {
+    Connection other = server.connect(server.startRouter(SessionLimits.DEFAULT, null));
+    Connection admin = createAccount("ALL");
+    execute(other, "DROP USER ann");
+    assertFails(admin, "CREATE USER ann IDENTIFIED BY 'again'", 1227);
   }
 
   @Test

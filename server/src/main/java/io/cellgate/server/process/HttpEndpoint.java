@@ -13,6 +13,7 @@ import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -24,7 +25,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.TreeSet;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A read-only HTTP server with one request per connection. Pages are built off the event loop. */
@@ -32,12 +33,13 @@ public final class HttpEndpoint {
   private static final int MAX_CONNECTION_COUNT = 64;
   private static final long CONNECTION_TIMEOUT_NANOS = SECONDS.toNanos(30);
 
-  private final Map<String, Supplier<HttpPage>> pagesByPath;
+  private final Map<String, Function<HttpHeaders, HttpPage>> pagesByPath;
   private final @Nullable SslContext tls;
   private final AdminWorker worker = new AdminWorker("http");
   private int connectionCount;
 
-  public HttpEndpoint(Map<String, Supplier<HttpPage>> pagesByPath, @Nullable SslContext tls) {
+  public HttpEndpoint(
+      Map<String, Function<HttpHeaders, HttpPage>> pagesByPath, @Nullable SslContext tls) {
     this.pagesByPath = pagesByPath;
     this.tls = tls;
   }
@@ -78,13 +80,14 @@ public final class HttpEndpoint {
     if (!request.method().equals(HttpMethod.GET) && !request.method().equals(HttpMethod.HEAD)) {
       return HttpPage.createText(405, "only GET and HEAD are allowed");
     }
-    Supplier<HttpPage> page = pagesByPath.get(new QueryStringDecoder(request.uri()).rawPath());
+    Function<HttpHeaders, HttpPage> page =
+        pagesByPath.get(new QueryStringDecoder(request.uri()).rawPath());
     if (page == null) {
       return HttpPage.createText(
           404, "the paths are " + String.join(", ", new TreeSet<>(pagesByPath.keySet())));
     }
     try {
-      return page.get();
+      return page.apply(request.headers());
     } catch (RuntimeException e) {
       return HttpPage.createText(500, e.toString());
     }
@@ -104,6 +107,11 @@ public final class HttpEndpoint {
         .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
         .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, "default-src 'self'; frame-ancestors 'none'")
         .set("x-content-type-options", "nosniff");
+    if (page.statusCode() == HttpResponseStatus.UNAUTHORIZED.code()) {
+      response
+          .headers()
+          .set(HttpHeaderNames.WWW_AUTHENTICATE, "Basic realm=\"cellgate\", charset=\"UTF-8\"");
+    }
     var _ = context.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE);
   }
 

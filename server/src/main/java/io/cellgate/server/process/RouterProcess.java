@@ -75,9 +75,10 @@ public final class RouterProcess {
         new Supervisor(
             context,
             new ProcessController(context, controlLoop, new RouterServer(monitor), networks));
-    startSqlServer(context, loops, sqlLoops);
+    SqlServer sqlServer = startSqlServer(context, loops, sqlLoops);
     StatusPage statusPage =
-        new StatusPage(new ClusterAdmin(config, context.credentials())::getStatus);
+        new StatusPage(
+            new ClusterAdmin(config, context.credentials())::getStatus, sqlServer::verifyReader);
     supervisor.startListening(controlLoop, controlNetwork, statusPage.getPages());
     while (true) {
       Thread.sleep(Duration.ofSeconds(1));
@@ -85,7 +86,7 @@ public final class RouterProcess {
     }
   }
 
-  private static void startSqlServer(
+  private static SqlServer startSqlServer(
       ProcessContext context, EventLoops loops, List<SqlLoop> sqlLoops) throws IOException {
     ClusterConfig config = context.config();
     ProcessConfig process = context.process();
@@ -114,5 +115,6 @@ public final class RouterProcess {
           "cannot listen for MySQL clients on " + address + ": " + e.getMessage(), e);
     }
     Runtime.getRuntime().addShutdownHook(new Thread(server::close));
+    return server;
   }
 }

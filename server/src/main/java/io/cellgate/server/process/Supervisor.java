@@ -7,11 +7,12 @@ import io.cellgate.server.config.ProcessOwner;
 import io.cellgate.transport.Service;
 import io.cellgate.transport.netty.NettyEventLoop;
 import io.cellgate.transport.netty.NettyNetwork;
+import io.netty.handler.codec.http.HttpHeaders;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,7 +43,9 @@ final class Supervisor {
 
   /** Starts accepting connections on {@code network}, and serves {@code extraPages} over HTTP. */
   void startListening(
-      NettyEventLoop loop, NettyNetwork network, Map<String, Supplier<HttpPage>> extraPages)
+      NettyEventLoop loop,
+      NettyNetwork network,
+      Map<String, Function<HttpHeaders, HttpPage>> extraPages)
       throws IOException {
     AdminWorker worker = new AdminWorker("admin");
     loop.execute(() ->
@@ -51,10 +54,10 @@ final class Supervisor {
             connection -> new AdminConnectionHandler(connection, loop, worker, controller)));
     ProcessConfig process = context.process();
     if (process.httpPort() > 0) {
-      Map<String, Supplier<HttpPage>> pages = new HashMap<>(extraPages);
-      pages.put("/metrics", () -> MetricsPage.createPage(process, controller.getStatus()));
-      pages.put("/health", () -> checkHealth());
-      pages.put("/ready", () -> checkReadiness());
+      Map<String, Function<HttpHeaders, HttpPage>> pages = new HashMap<>(extraPages);
+      pages.put("/metrics", _ -> MetricsPage.createPage(process, controller.getStatus()));
+      pages.put("/health", _ -> checkHealth());
+      pages.put("/ready", _ -> checkReadiness());
       new HttpEndpoint(pages, context.loadClientFacingTls())
           .bind(loop, context.config().getListenAddress(process, process.httpPort()));
     }

@@ -167,7 +167,9 @@ function showConnectionState(text, isStale) {
 
 async function refreshStatus() {
   try {
-    const response = await fetch("status.json", {signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS)});
+    // fetch refuses a relative URL if the address of the page has credentials.
+    const url = new URL("status.json", location.origin + location.pathname);
+    const response = await fetch(url, {signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS)});
     if (!response.ok) throw new Error(`HTTP ${response.status}`);
     status = await response.json();
     renderStatus();

@@ -31,7 +31,9 @@ final class AccountEditor {
     }
     if (findAccount(user) == null) {
       CatalogEditor.checkObjectCount(objects.accounts, "accounts");
-      objects.putAccount(new Account(user, computeHash(create.password()), AccessLevel.NONE));
+      // Accounts share the counter of table ids, which never repeats a value.
+      long id = objects.nextTableId++;
+      objects.putAccount(new Account(user, id, computeHash(create.password()), AccessLevel.NONE));
     } else if (!create.ifNotExists()) {
       throw createError(user, "the account exists");
     }
@@ -40,8 +42,9 @@ final class AccountEditor {
   void alterUser(DdlStatement.AlterUser alter) {
     String user = Objects.requireNonNullElse(alter.user(), currentUser);
     if (!alter.ifExists() || findAccount(user) != null) {
+      Account account = getAccount(user);
       objects.putAccount(
-          new Account(user, computeHash(alter.password()), getAccount(user).level()));
+          new Account(user, account.id(), computeHash(alter.password()), account.level()));
     }
   }
 
@@ -64,7 +67,7 @@ final class AccountEditor {
   }
 
   private void setLevel(Account account, AccessLevel level) {
-    objects.putAccount(new Account(account.user(), account.passwordHash(), level));
+    objects.putAccount(new Account(account.user(), account.id(), account.passwordHash(), level));
   }
 
   private @Nullable Account findAccount(String user) {
