@@ -33,6 +33,8 @@ public final class TransactionState {
     LONG_SNAPSHOT
   }
 
+  final CatalogChecks catalogChecks;
+
   private final SessionState state;
   private final Savepoints savepoints = new Savepoints();
   private Kind kind = Kind.AUTOCOMMIT;
@@ -72,6 +74,7 @@ public final class TransactionState {
 
   TransactionState(SessionState state) {
     this.state = state;
+    this.catalogChecks = new CatalogChecks(state);
   }
 
   static DatabaseException createReadOnlyError() {
@@ -109,6 +112,10 @@ public final class TransactionState {
     } else {
       callback.onSuccess(snapshotCatalog);
     }
+  }
+
+  boolean hasFixedCatalog() {
+    return snapshotCatalog != null;
   }
 
   int getStatusFlags() {
@@ -222,6 +229,13 @@ public final class TransactionState {
     return transaction != null && !isOpen();
   }
 
+  /** Closes the session if the statement that has begun opened it, and sent no request. */
+  void closeUnusedSession() {
+    if (!isPinned) {
+      closeSession();
+    }
+  }
+
   void finishStatement() {
     state.raisePosition(getSnapshotPosition());
     if (isOpen()) {
@@ -333,6 +347,7 @@ public final class TransactionState {
     hasWritten = false;
     lossCause = null;
     savepoints.clear();
+    catalogChecks.endTransaction();
     if (heldPermits != null) {
       heldPermits.release();
       heldPermits = null;
