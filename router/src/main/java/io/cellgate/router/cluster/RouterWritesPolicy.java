@@ -43,8 +43,8 @@ final class RouterWritesPolicy implements CutPolicy {
     if (maxPosition == 0) {
       maxPosition = monitor.getVisibleWritePosition();
     }
-    long position = scope == Scope.CLUSTER ? maxPosition : 0;
-    for (int index = 0; index < requests.size() && position < maxPosition; index++) {
+    long position = scope == Scope.CLUSTER ? writes.getHighestPosition() : 0;
+    for (int index = 0; index < requests.size() && scope != Scope.CLUSTER; index++) {
       ShardRequest request = requests.get(index);
       position =
           Math.max(
@@ -52,6 +52,9 @@ final class RouterWritesPolicy implements CutPolicy {
               scope == Scope.KEYS
                   ? writes.getKeyPosition(request.shard(), ByteKey.computeHash(request.arguments()))
                   : writes.getShardPosition(request.shard()));
+    }
+    if (position > monitor.getFailoverLimit()) {
+      client.getMetrics().readsBehindOwnWrites().increment();
     }
     position = Math.min(position, maxPosition);
     if (monitor.isRaisingWhenClosed()) {

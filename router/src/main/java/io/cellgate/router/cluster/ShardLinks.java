@@ -57,10 +57,14 @@ public final class ShardLinks {
     return primaryIndex < 0 ? null : links.get(primaryIndex);
   }
 
-  /** Like {@link #findPrimary}, but null if the primary has stopped reporting. */
+  /**
+   * Like {@link #findPrimary}, but null if it is futile to ask that replica. Missing reports alone
+   * do not show that, since its site's tracker may be down.
+   */
   @Nullable NodeLink findResponsivePrimary() {
-    ShardRoute route = monitor.getRoute(shard);
-    return route.hasResponsivePrimary() ? links.get(route.primaryIndex()) : null;
+    return monitor.isInFailover(shard) && !monitor.getRoute(shard).hasResponsivePrimary()
+        ? null
+        : findPrimary();
   }
 
   Rank getRank(int replicaIndex, long position) {

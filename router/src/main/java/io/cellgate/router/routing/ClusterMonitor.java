@@ -173,6 +173,10 @@ public final class ClusterMonitor {
     return failoverLimit;
   }
 
+  public boolean isInFailover(int shard) {
+    return shards.get(shard).isInFailover();
+  }
+
   /** Returns a position that every shard in the site cut has closed. */
   public long getLowestClosedPosition() {
     return lowestClosedPosition;
@@ -264,11 +268,10 @@ public final class ClusterMonitor {
     long limit = Long.MAX_VALUE;
     for (int shard = 0; shard < shards.size(); shard++) {
       ShardHealth health = shards.get(shard);
-      // Updates are counted, not time, so that a pause of this process is not taken for a failover.
-      boolean isInFailover = health.checkFailover(getRoute(shard), UPDATE_INTERVAL_NANOS);
+      health.checkFailover(getRoute(shard), lastUpdateNanoTime);
       if (health.getClosedPosition() >= siteCut) {
         lowestClosed = Math.min(lowestClosed, health.getClosedPosition());
-        limit = isInFailover ? Math.min(limit, health.getClosedPosition()) : limit;
+        limit = health.isInFailover() ? Math.min(limit, health.getClosedPosition()) : limit;
       }
     }
     lowestClosedPosition = lowestClosed;

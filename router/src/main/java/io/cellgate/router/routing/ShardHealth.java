@@ -57,12 +57,15 @@ final class ShardHealth {
   private long resolvedOnAnyReplica;
   private long recoveryEpoch;
   private long lastAdvancedPosition;
-  private long stallNanos;
-  private boolean isInFailover;
+  private long lastAdvanceNanoTime;
+  private long lastReportNanoTime;
+  private volatile boolean isInFailover;
 
   ShardHealth(List<NodeSpec> specs, String site, long nanoTime) {
     replicas =
         specs.stream().map(spec -> new ReplicaState(spec.site().equals(site), nanoTime)).toList();
+    lastAdvanceNanoTime = nanoTime;
+    lastReportNanoTime = nanoTime;
     hasOneLocalReplica = replicas.stream().filter(replica -> replica.local).count() == 1;
   }
 
@@ -78,6 +81,9 @@ final class ShardHealth {
     replica.reportedDown = report.equals(ReplicaReport.DOWN);
     replica.isReportedPrimary = report.primaryIndex() == replicaIndex;
     replica.reportNanoTime = nanoTime;
+    if (!replica.reportedDown) {
+      lastReportNanoTime = nanoTime;
+    }
     resolvedOnAnyReplica = Math.max(resolvedOnAnyReplica, report.resolvedPosition());
   }
 
@@ -97,21 +103,26 @@ final class ShardHealth {
 
   /**
    * Returns whether the closed position has stopped for lack of a primary. That lasts until it
-   * advances again.
-   *
-   * @param elapsedNanos since the previous call
+   * advances again. Any thread may call it.
    */
-  boolean checkFailover(ShardRoute route, long elapsedNanos) {
+  boolean isInFailover() {
+    return isInFailover;
+  }
+
+  /** Updates {@link #isInFailover}. */
+  void checkFailover(ShardRoute route, long now) {
     if (closedPosition > lastAdvancedPosition) {
       lastAdvancedPosition = closedPosition;
-      stallNanos = 0;
+      lastAdvanceNanoTime = now;
       isInFailover = false;
     } else {
-      stallNanos += elapsedNanos;
-      isInFailover |=
-          stallNanos >= (route.hasResponsivePrimary() ? QUORUM_STALL_NANOS : FAILOVER_STALL_NANOS);
+      // Up to the last report: a router that hears nothing, as after a pause, knows of no stall.
+      long stallNanos = lastReportNanoTime - lastAdvanceNanoTime;
+      if (stallNanos
+          >= (route.hasResponsivePrimary() ? QUORUM_STALL_NANOS : FAILOVER_STALL_NANOS)) {
+        isInFailover = true;
+      }
     }
-    return isInFailover;
   }
 
   ShardRoute computeRoute(long now) {

@@ -37,7 +37,8 @@ public record ShardRoute(int primaryIndex, List<Replica> replicas, long recovery
 
   /** Returns whether a primary is known, and has not stopped reporting. */
   public boolean hasResponsivePrimary() {
-    return primaryIndex >= 0 && replicas.get(primaryIndex).rankIfBehind() != Rank.UNRESPONSIVE;
+    return primaryIndex >= 0
+        && replicas.get(primaryIndex).rankIfBehind().isBetterThan(Rank.UNRESPONSIVE);
   }
 
   public Rank getRank(int replicaIndex, long position) {

@@ -42,7 +42,7 @@ public record Statement(
     boolean readsOnlyKeys =
         operations.values().stream()
             .flatMap(List::stream)
-            .allMatch(operation -> operation.endKey() == operation.key() + 1);
+            .allMatch(operation -> operation.kind() == Operation.Kind.GET);
     return readsOnlyKeys ? Footprint.KEY_READ : Footprint.SCAN;
   }
 

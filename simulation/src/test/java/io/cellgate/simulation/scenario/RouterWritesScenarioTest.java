@@ -1,0 +1,140 @@
+package io.cellgate.simulation.scenario;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellgate.router.routing.ClusterMonitor;
+import io.cellgate.simulation.cluster.SimulatedCluster;
+import io.cellgate.simulation.runtime.Machine;
+import io.cellgate.simulation.workload.Operation.Kind;
+import io.cellgate.simulation.workload.Row;
+import io.cellgate.simulation.workload.SessionPlan;
+import io.cellgate.simulation.workload.SessionPlan.Mode;
+import io.cellgate.simulation.workload.SessionRecord;
+import io.cellgate.simulation.workload.Statement;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A read without a token sees the writes that its router has acknowledged. */
+final class RouterWritesScenarioTest extends Scenario {
+  @ParameterizedTest
+  @EnumSource(names = {"GET", "SCAN"})
+  void readSeesEachWriteAtOnceWhileTheSiteCutIsBehind(Kind kind) {
+    delayReports();
+    for (int writeCount = 1; writeCount <= 10; writeCount++) {
+      run("a", writeCount % 2 == 0 ? planWrite(X) : planWrite(X, Y));
+      assertThat(countSeenWrites(run("a", SessionPlan.create(Mode.CUT, Statement.create(kind, X)))))
+          .containsExactly(writeCount);
+    }
+  }
+
+  @Test
+  void readOfOtherKeysStaysAtTheSiteCut() {
+    long position = run("a", planWrite(X)).getPosition();
+
+    assertThat(run("a", planRead(Mode.CUT, new Row(0, 2), Y)).getPosition()).isLessThan(position);
+  }
+
+  @Test
+  void transactionCoversWritesThatItsFirstStatementDoesNotTouch() {
+    run("a", planWrite(X));
+    SessionPlan plan =
+        SessionPlan.create(Mode.CUT, Statement.create(Kind.GET, Y), Statement.create(Kind.GET, X));
+
+    assertThat(countSeenWrites(run("a", plan))).containsExactly(0, 1);
+  }
+
+  @Test
+  void restartedRouterSeesItsEarlierWrites() {
+    // The site cut then stays below the write, although its own shard has closed it.
+    cluster.getReplicas(1).forEach(replica -> delayApply(replica, 2));
+    runForMillis(1000);
+    run("a", planWrite(X));
+    getRouter("a").crash();
+    getRouter("a").start();
+    runForMillis(1);
+
+    assertThat(countSeenWrites(run("a", planRead(Mode.CUT, X)))).containsExactly(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void guaranteeYieldsOnlyWhileAShardHasNoPrimary(boolean raisesWhenClosed) {
+    getMonitor("c").setRaisingWhenClosed(raisesWhenClosed);
+    run("c", planWrite(X));
+    runForMillis(200);
+    addFault(getReplica(1, 0).pause());
+    runForMillis(500);
+    run("c", planWrite(X));
+    SessionRecord readInFailover =
+        run("c", SessionPlan.create(Mode.CUT, Statement.create(Kind.SCAN, X, Y)));
+
+    assertThat(countSeenWrites(readInFailover)).containsExactly(1, 0);
+    assertThat(getDurationMillis(readInFailover)).isLessThan(10);
+    assertThat(cluster.getCounters().getValues().get("router_reads_behind_own_writes_total"))
+        .isEqualTo(1);
+
+    runUntilSuccessful("c", planWrite(Y));
+    runForMillis(100);
+    run("c", planWrite(X));
+    assertThat(countSeenWrites(run("c", planRead(Mode.CUT, X, Y)))).containsExactly(3, 1);
+  }
+
+  @Test
+  void guaranteeHoldsWhenAnotherSitesRouterOrThisRouterPauses() {
+    addFault(getRouter("b").pause());
+    runForMillis(1000);
+    var pause = getRouter("a").pause();
+    runForMillis(2000);
+    pause.cancel();
+
+    for (int round = 0; round < 100; round++) {
+      runForMillis(10);
+      assertThat(getMonitor("a").getFailoverLimit()).isEqualTo(Long.MAX_VALUE);
+    }
+  }
+
+  @Test
+  void guaranteeResumesOnceTheSiteCutHasLeftAShardBehind() {
+    cluster.getReplicas(1).forEach(replica -> addFault(replica.pause()));
+    runForMillis(4500);
+    run("a", planWrite(X));
+
+    assertThat(countSeenWrites(run("a", planRead(Mode.CUT, X)))).containsExactly(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {6, 20})
+  void lateLookupOfAStatementIsNotRefused(int delaySeconds) {
+    SessionRecord reader =
+        start(
+            "a",
+            SessionPlan.create(
+                Mode.LATE_LOOKUPS,
+                Statement.create(Kind.GET, X),
+                Statement.create(Kind.GET, Y).withDelay(SECONDS.toNanos(delaySeconds))));
+    for (int round = 0; round < 10 * delaySeconds; round++) {
+      runForMillis(100);
+      start("b", planWrite(Y));
+    }
+    simulation.waitForSessions();
+
+    assertThat(countSeenWrites(reader)).containsExactly(0, 0);
+  }
+
+  private ClusterMonitor getMonitor(String site) {
+    return getRouter(site).findGateway().cluster().getMonitor();
+  }
+
+  private void delayReports() {
+    Set<Machine> routers = SimulatedCluster.getMachines(cluster.getRouters());
+    addFault(
+        cluster
+            .getNetwork()
+            .delay((_, receiver) -> routers.contains(receiver), MILLISECONDS.toNanos(50)));
+  }
+}
