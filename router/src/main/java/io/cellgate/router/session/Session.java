@@ -18,7 +18,6 @@ import io.cellgate.sql.ast.SessionStatement;
 import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.catalog.Account;
 import io.cellgate.sql.catalog.Catalog;
-import io.cellgate.sql.catalog.CatalogCache;
 import io.cellgate.sql.parser.NormalizedStatement;
 import io.cellgate.sql.parser.ParsedStatement;
 import io.cellgate.sql.parser.Parser;
@@ -253,23 +252,30 @@ final class Session implements CommandHandler {
       respond.accept(ResultColumns.NONE);
       return;
     }
-    Catalog catalog = state.transaction.getCatalog();
+    transaction.catalogChecks.readCatalogToPrepare(
+        statement, responder.continueWith(catalog -> planColumns(template, catalog, respond)));
+  }
+
+  private void planColumns(
+      StatementTemplate template, Catalog catalog, Consumer<ResultColumns> respond) {
+
     ResultColumns columns;
     try {
       columns =
           template.getPlan(catalog, new Object[template.getParameterCount()], state).columns();
     } catch (DatabaseException e) {
-      if (!CatalogCache.isStaleCatalogError(e)) {
+      if (!CatalogChecks.dependsOnCatalog(template.getStatement())) {
         throw e;
       }
-      Predicate<Catalog> isNewer = other -> other.getGeneration() != catalog.getGeneration();
-      state.transaction.refreshCatalog(
-          isNewer,
+      transaction.catalogChecks.readCatalogAfterError(
+          template.getStatement(),
+          e,
+          catalog.getGeneration(),
           responder.continueWith(refreshed -> {
-            if (!isNewer.test(refreshed)) {
+            if (refreshed.getGeneration() == catalog.getGeneration()) {
               throw e;
             }
-            describeColumns(template, respond);
+            planColumns(template, refreshed, respond);
           }));
       return;
     }
