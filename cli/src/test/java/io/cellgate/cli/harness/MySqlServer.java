@@ -37,6 +37,9 @@ public final class MySqlServer {
             "--port=" + port,
             "--mysqlx=OFF",
             "--skip-log-bin",
+            // conda-forge's build defaults to utf8mb3, unlike Oracle's.
+            "--character-set-server=utf8mb4",
+            "--collation-server=utf8mb4_0900_ai_ci",
             "--max-connections=1000",
             "--default-time-zone=+00:00",
             "--innodb-flush-log-at-trx-commit=0");
