@@ -129,11 +129,26 @@ public final class Warnings {
     return end - length;
   }
 
-  /** Restores the order of an INSERT's rows, which the router and several shards process. */
-  public void sortByRowNumber() {
-    if (retained.size() > 1) {
+  /**
+   * Restores the order of an INSERT's rows, which the router and several shards process, and drops
+   * the warnings of the rows after {@code lastRowNumber}.
+   */
+  public void sortByRowNumber(long lastRowNumber) {
+    if (!retained.isEmpty()) {
       retained.sort(Comparator.comparingLong(Warning::rowNumber));
     }
+    while (!retained.isEmpty() && retained.getLast().rowNumber() > lastRowNumber) {
+      noteCount -= retained.removeLast().level() == Warning.Level.NOTE ? 1 : 0;
+      count--;
+    }
+  }
+
+  /** Replaces the conditions by those of {@code other}, and returns this object. */
+  public Warnings copyFrom(Warnings other) {
+    retained = new ArrayList<>(other.retained);
+    count = other.count;
+    noteCount = other.noteCount;
+    return this;
   }
 
   public List<Warning> getRetained() {

@@ -26,6 +26,7 @@ final class CatalogChange {
   /** The keys of {@link UniqueViolations} for the unique indexes that become readable. */
   private final List<byte[]> violationKeys = new ArrayList<>();
 
+  private final List<byte[]> counterResets;
   private final long expectedGeneration;
 
   private final boolean isEmpty;
@@ -33,6 +34,7 @@ final class CatalogChange {
   CatalogChange(Catalog before, CatalogEditor editor) {
     expectedGeneration = before.getGeneration();
 
+    counterResets = editor.encodeCounterResets();
     CatalogObjects after = editor.getObjects();
     CatalogObjects previous = before.copyObjects();
     NavigableMap<byte[], byte[]> oldEntries = previous.toEntries();
@@ -66,6 +68,7 @@ final class CatalogChange {
                 (write, writer) ->
                     writer.writeBytes(write.getKey()).writeNullableBytes(write.getValue()))
             .writeList(discardedRanges, KeyRange::writeTo)
+            .writeList(counterResets, (reset, writer) -> writer.writeBytes(reset))
             .toByteArray();
     return shards
         .mapToObj(shard -> CatalogPrograms.Kind.WRITE.createRequest(shard, arguments))
@@ -91,12 +94,15 @@ final class CatalogChange {
       }
     }
     reader.readList(KeyRange::readFrom).forEach(view::discardRange);
+    reader.readList(ByteReader::readBytes).forEach(reset -> IdCounter.reset(view, reset));
     return null;
   }
 
   private void compareTable(TableDefinition table, @Nullable CatalogTable successor) {
     if (successor == null) {
       writes.put(CatalogKeys.getCounterKey(table.id()), null);
+      writes.put(CatalogKeys.getCounterResetKey(table.id()), null);
+      writes.put(CatalogKeys.getFenceKey(table.id()), null);
       discardedRanges.add(KeyRange.ofPrefix(Keys.getTablePrefix(table.id())));
       return;
     }

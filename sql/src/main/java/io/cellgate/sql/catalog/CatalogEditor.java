@@ -5,9 +5,12 @@ import static java.util.Objects.requireNonNull;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.TableDefinition;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The next generation of a catalog while a DDL transaction edits it. */
@@ -18,6 +21,7 @@ final class CatalogEditor {
   private final Catalog original;
   private final CatalogObjects objects;
   private final long generation;
+  private final Set<Long> resetCounterIds = new HashSet<>();
 
   /**
    * The new generation is at least {@code minGeneration}, which is a recent position. So it differs
@@ -56,7 +60,24 @@ final class CatalogEditor {
   }
 
   void putTable(TableBuilder builder) {
-    objects.putTable(builder.build(getGeneration()));
+    CatalogTable table = builder.build(getGeneration());
+    objects.putTable(table);
+    if (builder.resetsAutoIncrement()) {
+      resetCounterIds.add(table.definition().id());
+    }
+  }
+
+  /** Returns the arguments of {@link IdCounter#reset} for each counter that this edit restarts. */
+  List<byte[]> encodeCounterResets() {
+    List<byte[]> resets = new ArrayList<>();
+    objects.tables.forEach((id, table) -> {
+      boolean isNew = original.findTableById(id) == null;
+      if ((isNew || resetCounterIds.contains(id))
+          && table.definition().findAutoIncrementColumn() >= 0) {
+        resets.add(IdCounter.encodeResetArguments(table, isNew));
+      }
+    });
+    return resets;
   }
 
   /** Returns the build of the indexes that this edit has added to {@code previous}, if any. */

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * 00 'o' 'u' user             account
  * 00 'v' table id             the table's version, which programs guard
  * 00 'a' table id             the highest reserved AUTO_INCREMENT value, on one shard
+ * 00 'r' table id             the last reset of that counter
+ * 00 'f' table id             this shard's fence for generated values; see {@link IdCounter}
  * </pre>
  *
  * Every value starts with a format version byte.
@@ -53,6 +55,14 @@ final class CatalogKeys {
 
   static byte[] getCounterKey(long tableId) {
     return startKey('a').writeLong(tableId).toByteArray();
+  }
+
+  static byte[] getCounterResetKey(long tableId) {
+    return startKey('r').writeLong(tableId).toByteArray();
+  }
+
+  static byte[] getFenceKey(long tableId) {
+    return startKey('f').writeLong(tableId).toByteArray();
   }
 
   static ByteWriter startValue() {

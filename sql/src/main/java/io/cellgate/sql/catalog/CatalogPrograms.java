@@ -9,9 +9,12 @@ public final class CatalogPrograms {
   enum Kind {
     READ(CatalogReader::readEntries),
     WRITE(CatalogChange::applyChange),
-    RESERVE_IDS(AutoIncrementAllocator::reserveRange),
+    RESERVE_IDS(IdCounter::reserveRange),
     SCAN_KEYS(BackfillPrograms::scanKeys),
-    WRITE_INDEX_ENTRIES(BackfillPrograms::writeEntries);
+    WRITE_INDEX_ENTRIES(BackfillPrograms::writeEntries),
+    RAISE_ID_FENCE(IdCounter::raiseFence),
+    READ_ID_COUNTER(IdCounter::readCounter),
+    SCAN_MAX_ID(MaxIdScan::scanPage);
 
     @SuppressWarnings("ImmutableEnumChecker") // A ShardProgram is immutable by contract.
     private final ShardProgram program;

@@ -38,6 +38,7 @@ final class TableBuilder {
   private int shardKeyColumn;
   private int nextIndexId = IndexDefinition.PRIMARY_ID + 1;
   private long autoIncrementStart = 1;
+  private boolean resetsAutoIncrement;
   private boolean hasDroppedKey;
 
   /** Starts an alteration of {@code table}. */
@@ -117,8 +118,14 @@ final class TableBuilder {
   void setOptions(DdlStatement.Options options) {
     collation = ColumnBuilder.resolveCollation(options, collation);
     comment = Names.checkComment(Objects.requireNonNullElse(options.comment(), comment));
-    autoIncrementStart =
-        Math.max(autoIncrementStart, Objects.requireNonNullElse(options.autoIncrement(), 1L));
+    if (options.autoIncrement() != null) {
+      autoIncrementStart = Math.max(1, options.autoIncrement());
+      resetsAutoIncrement = true;
+    }
+  }
+
+  boolean resetsAutoIncrement() {
+    return resetsAutoIncrement;
   }
 
   void addColumn(DdlStatement.AddColumn add) {
@@ -230,9 +237,7 @@ final class TableBuilder {
           createDefinition(indexes.stream().filter(index -> !isUnfinished(index)).toList()));
     }
     boolean unchanged =
-        original != null
-            && original.definition().equals(definition)
-            && original.autoIncrementStart() == autoIncrementStart;
+        original != null && original.definition().equals(definition) && !resetsAutoIncrement;
     return unchanged
         ? requireNonNull(original)
         : new CatalogTable(definition, version, nextIndexId, autoIncrementStart);

@@ -1,12 +1,17 @@
 package io.cellgate.sql.execution;
 
+import static java.util.Objects.requireNonNull;
+
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.sql.SqlError;
+import io.cellgate.sql.Warnings;
 import io.cellgate.sql.catalog.RowIdColumn;
 import io.cellgate.sql.plan.EncodedProgram;
 import io.cellgate.sql.plan.Operation;
 import io.cellgate.sql.program.InsertProgram;
-import io.cellgate.sql.program.WriteResult;
+import io.cellgate.sql.program.InsertResult;
 import io.cellgate.sql.schema.RowFormat;
 import io.cellgate.sql.schema.ShardHash;
 import io.cellgate.sql.type.SqlType;
@@ -18,138 +23,129 @@ import org.jspecify.annotations.Nullable;
 
 /** Computes the rows of an INSERT, generates their ids and sends each row to its shard. */
 final class InsertExecution extends WriteExecution {
-  private enum Phase {
-    EVALUATE_ROWS,
-    ALLOCATE_IDS,
-    ADD_REQUESTS
-  }
-
   private final Operation.Insert insert;
+  private final InsertProgram program;
+  private @Nullable InsertedRows inserted;
 
-  /** The AUTO_INCREMENT column, or -1. */
-  private final int idColumn;
+  /** Null unless the table has an AUTO_INCREMENT column. */
+  private @Nullable InsertIds ids;
 
-  private Phase phase = Phase.EVALUATE_ROWS;
-  private List<@Nullable Object[]> rows = List.of();
-  private long nextId;
+  private InsertOutcome outcome;
+  private int savepoint;
+
+  /** The warnings before any shard has added its own. */
+  private @Nullable Warnings evaluationWarnings;
 
   InsertExecution(
       Operation.Insert insert, ExecutionContext context, Callback<StatementResult> callback) {
-    super(
-        insert.program().table().definition(),
-        context,
-        discardTakenRange(insert, context, callback));
+    super(insert.program().table().definition(), context, callback);
     this.insert = insert;
-    idColumn = insert.program().table().findAutoIncrementColumn();
-  }
-
-  private static Callback<StatementResult> discardTakenRange(
-      Operation.Insert insert, ExecutionContext context, Callback<StatementResult> callback) {
-    return Callback.of(
-        callback::onSuccess,
-        error -> {
-          if (error.hasCode(SqlError.GENERATED_ID_TAKEN)) {
-            context
-                .environment()
-                .getAllocator()
-                .discardRange(insert.program().table().definition());
-          }
-          callback.onFailure(error);
-        });
+    program = insert.program();
+    outcome = new InsertOutcome(insert.rows().size(), null);
+    warnings.setStrict(program.isStrict());
   }
 
   @Override
   boolean prepareRequests() {
-    switch (phase) {
-      case EVALUATE_ROWS -> {
-        rows = InsertedRows.evaluateRows(insert, context);
-        phase = idColumn < 0 ? Phase.ADD_REQUESTS : Phase.ALLOCATE_IDS;
-        if (idColumn >= 0) {
-          advancePastExplicitIds();
-        }
-      }
-      case ALLOCATE_IDS -> {
-        phase = Phase.ADD_REQUESTS;
-        allocateIds();
-      }
-      case ADD_REQUESTS -> {
-        Map<Integer, List<InsertProgram.NewRow>> rowsByShard = groupRowsByShard();
-        rowsByShard.forEach(this::addRequests);
-        WriteResult predicted =
-            context.commit() && rowsByShard.size() > 1
-                ? insert
-                    .program()
-                    .predictResult(rowsByShard.values().stream().flatMap(List::stream))
-                : null;
-        if (predicted != null) {
-          tryCommitDirectly(predicted);
-        }
-        return true;
+    if (inserted == null) {
+      inserted = InsertedRows.evaluate(insert, context);
+      evaluationWarnings = program.canSkipRows() ? new Warnings().copyFrom(warnings) : null;
+      if (table.findAutoIncrementColumn() >= 0) {
+        ids = new InsertIds(program, inserted.rows(), insert.rows().size(), getStatementIds());
       }
     }
-    return false;
+    if (ids != null && !ids.assignIds(this)) {
+      return false;
+    }
+    if (ids != null && program.canSkipRows()) {
+      savepoint = context.getTransaction().createSavepoint();
+    }
+    int shardCount = addRequests(inserted);
+    if (inserted.failure() != null) {
+      // The earlier rows still run, because an error of theirs comes first.
+      deferCommit();
+    } else if (context.commit() && shardCount > 1 && program.isPlain()) {
+      tryCommitDirectly(createResult());
+    }
+    return true;
   }
 
-  private void advancePastExplicitIds() {
-    long highestId = 0;
-    for (@Nullable Object[] values : rows) {
-      if (values[idColumn] instanceof Long id) {
-        highestId = Math.max(highestId, id);
-      }
+  @Override
+  List<Long> addOutput(int shard, ByteReader output) {
+    InsertResult result = InsertResult.readFrom(output);
+    outcome.add(result);
+    if (result.failure() != null) {
+      // Its shard's later rows would see half of this one.
+      discardRequests(shard);
     }
-    if (highestId > 0) {
-      StatementEnvironment environment = context.environment();
-      environment
-          .getAllocator()
-          .advancePast(
-              environment.getCluster(),
-              environment.getLoop(),
-              table,
-              highestId,
-              awaitResult(_ -> {}));
+    return result.unclaimedIds();
+  }
+
+  @Override
+  boolean repeatRequests() {
+    if (outcome.getFailure() != null || ids == null || !ids.passUnusedIdsOn(outcome)) {
+      return false;
+    }
+    // The transaction keeps its locks, so the same rows are duplicates again.
+    context.getTransaction().rollbackTo(savepoint);
+    warnings.copyFrom(requireNonNull(evaluationWarnings));
+    addRequests(requireNonNull(inserted));
+    return true;
+  }
+
+  @Override
+  StatementResult finishStatement() {
+    InsertResult.Failure failure = outcome.getFailure();
+    warnings.sortByRowNumber(failure == null ? Long.MAX_VALUE : failure.rowNumber());
+    if (ids != null) {
+      ids.releaseUnusedIds(outcome);
+    }
+    StatementResult result = createResult();
+    if (failure == null) {
+      return result;
+    }
+    throw failure.error();
+  }
+
+  @Override
+  void handleFailure(DatabaseException error) {
+    if (ids != null && error.hasCode(SqlError.GENERATED_ID_TAKEN)) {
+      ids.reportRefusal();
+    } else if (ids != null && insert.rows().size() == 1 && InsertResult.isRowError(error)) {
+      ids.releaseUnusedIds(new InsertOutcome(1, new InsertResult.Failure(1, error)));
     }
   }
 
-  private void allocateIds() {
-    int count = (int) rows.stream().filter(values -> values[idColumn] == null).count();
-    if (count > 0) {
-      StatementEnvironment environment = context.environment();
-      environment
-          .getAllocator()
-          .allocate(
-              environment.getCluster(),
-              environment.getLoop(),
-              table,
-              count,
-              awaitResult(firstId -> nextId = firstId));
-    }
+  private StatementResult createResult() {
+    boolean isIdVisible = RowIdColumn.getFirstVisibleColumn(table) == 0;
+    return outcome.toResult(isIdVisible ? ids : null, !program.isStrict());
   }
 
-  private Map<Integer, List<InsertProgram.NewRow>> groupRowsByShard() {
+  /** Returns the number of shards. */
+  private int addRequests(InsertedRows rows) {
+    outcome = new InsertOutcome(insert.rows().size(), rows.failure());
     SqlType shardKeyType = table.getColumnType(table.shardKeyColumn());
     Map<Integer, List<InsertProgram.NewRow>> rowsByShard = new TreeMap<>();
-    for (@Nullable Object[] values : rows) {
-      long generatedId = 0;
-      if (idColumn >= 0 && values[idColumn] == null) {
-        values[idColumn] = table.columns().get(idColumn).convertValue(nextId);
-        generatedId = idColumn < RowIdColumn.getFirstVisibleColumn(table) ? 0 : nextId;
-        nextId++;
-      }
+    for (int index = 0; index < rows.rows().size(); index++) {
+      @Nullable Object[] values = rows.rows().get(index);
       int shard =
           ShardHash.getShard(shardKeyType, values[table.shardKeyColumn()], context.getShardCount());
+      InsertProgram.IdSource idSource =
+          ids == null ? InsertProgram.IdSource.CLAIMED : ids.getSource(index);
       rowsByShard
           .computeIfAbsent(shard, _ -> new ArrayList<>())
-          .add(new InsertProgram.NewRow(RowFormat.encode(table, values), generatedId));
+          .add(new InsertProgram.NewRow(index + 1, RowFormat.encode(table, values), idSource));
     }
-    rows = List.of();
-    return rowsByShard;
+    rowsByShard.forEach(this::addShardRequests);
+    return rowsByShard.size();
   }
 
-  private void addRequests(int shard, List<InsertProgram.NewRow> shardRows) {
-    EncodedProgram program = insert.encodedProgram();
-    @Nullable Object[] parameters = program.selectParameters(context.parameters());
-    int maxRowCount = getRowsPerPage(program, table);
-    int maxByteCount = getPageLimits(program).byteCount();
+  private void addShardRequests(int shard, List<InsertProgram.NewRow> shardRows) {
+    EncodedProgram encoded = insert.encodedProgram();
+    @Nullable Object[] parameters = encoded.selectParameters(context.parameters());
+    int maxRowCount = getRowsPerPage(encoded, table);
+    int maxByteCount = getPageLimits(encoded).byteCount();
+    boolean reportsFailure = insert.rows().size() > 1;
     int start = 0;
     long byteCount = 0;
     for (int end = 1; end <= shardRows.size(); end++) {
@@ -157,8 +153,9 @@ final class InsertExecution extends WriteExecution {
       if (end == shardRows.size() || end - start == maxRowCount || byteCount >= maxByteCount) {
         addRequest(
             shard,
-            program,
-            InsertProgram.encodeArguments(shardRows.subList(start, end), parameters));
+            encoded,
+            InsertProgram.encodeArguments(
+                shardRows.subList(start, end), parameters, reportsFailure));
         start = end;
         byteCount = 0;
       }

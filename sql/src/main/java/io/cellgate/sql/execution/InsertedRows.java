@@ -1,40 +1,47 @@
 package io.cellgate.sql.execution;
 
 import io.cellgate.core.error.DatabaseException;
-import io.cellgate.sql.SqlError;
-import io.cellgate.sql.ast.Statement;
-import io.cellgate.sql.expression.BoundExpression;
+import io.cellgate.sql.Warnings;
 import io.cellgate.sql.plan.Operation;
+import io.cellgate.sql.program.ColumnAssignment;
+import io.cellgate.sql.program.InsertResult;
 import io.cellgate.sql.schema.ColumnDefinition;
 import io.cellgate.sql.type.Row;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The rows of an INSERT, with the types of their columns. */
-final class InsertedRows {
-  private InsertedRows() {}
-
-  /** A row whose AUTO_INCREMENT value is to be generated has null there. */
-  static List<@Nullable Object[]> evaluateRows(Operation.Insert insert, ExecutionContext context) {
+/**
+ * The rows of an INSERT, with the types of their columns. A row whose AUTO_INCREMENT value is to be
+ * generated has null there.
+ *
+ * @param rows those before the first that failed
+ */
+record InsertedRows(List<@Nullable Object[]> rows, InsertResult.@Nullable Failure failure) {
+  static InsertedRows evaluate(Operation.Insert insert, ExecutionContext context) {
     List<ColumnDefinition> columns = insert.program().table().definition().columns();
+    for (int column : insert.columnsWithoutDefault()) {
+      Warnings.raiseWarning(columns.get(column).createNoDefaultError());
+    }
     List<@Nullable Object[]> rows = new ArrayList<>(insert.rows().size());
-    for (List<BoundExpression> expressions : insert.rows()) {
+    for (List<ColumnAssignment> assignments : insert.rows()) {
+      Warnings.setRowNumber(rows.size() + 1L);
       @Nullable Object[] values = new Object[columns.size()];
       try {
-        for (int column = 0; column < values.length; column++) {
-          Object value = expressions.get(column).evaluate(Row.EMPTY, context.parameters());
-          values[column] = convertValue(columns.get(column), value, context.environment());
+        for (ColumnAssignment assignment : assignments) {
+          Object value = assignment.value().evaluate(Row.EMPTY, context.parameters());
+          values[assignment.column()] =
+              convertValue(columns.get(assignment.column()), value, context.environment());
         }
       } catch (DatabaseException e) {
-        // MySQL would store an adjusted value and warn.
-        throw insert.program().mode() == Statement.Insert.Mode.IGNORE
-            ? SqlError.unsupported("INSERT IGNORE of an invalid value: " + e.getMessage())
-            : e;
+        if (rows.isEmpty() || !InsertResult.isRowError(e)) {
+          throw e;
+        }
+        return new InsertedRows(rows, new InsertResult.Failure(rows.size() + 1, e));
       }
       rows.add(values);
     }
-    return rows;
+    return new InsertedRows(rows, null);
   }
 
   private static @Nullable Object convertValue(

@@ -45,6 +45,9 @@ abstract class StepwiseExecution implements Execution {
   /** Starts an operation with {@link #awaitResult}, completes, or returns false to pause. */
   abstract boolean runStep();
 
+  /** Called once before the statement fails with {@code error}. */
+  void handleFailure(DatabaseException error) {}
+
   /** Returns the callback for the operation that the caller starts now. */
   final <T> Callback<T> awaitResult(Consumer<T> handler) {
     waiting = true;
@@ -129,6 +132,7 @@ abstract class StepwiseExecution implements Execution {
       if (failure == null) {
         callback.onSuccess(requireNonNull(result));
       } else {
+        handleFailure(failure);
         callback.onFailure(failure);
       }
     }

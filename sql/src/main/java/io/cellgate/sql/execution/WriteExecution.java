@@ -4,6 +4,7 @@ import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
+import io.cellgate.sql.catalog.StatementIds;
 import io.cellgate.sql.plan.EncodedProgram;
 import io.cellgate.sql.program.KeySpan;
 import io.cellgate.sql.program.PageLimits;
@@ -12,6 +13,7 @@ import io.cellgate.sql.program.WriteResult;
 import io.cellgate.sql.schema.TableDefinition;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
@@ -26,8 +28,12 @@ abstract class WriteExecution extends StepwiseExecution {
   final TableDefinition table;
 
   private final NavigableMap<Integer, Deque<ShardRequest>> requestsByShard = new TreeMap<>();
-  private WriteResult total = WriteResult.NONE;
+  private final List<Long> unclaimedIds = new ArrayList<>(0);
+  private @Nullable StatementIds statementIds;
+  private long changedRows;
+  private long matchedRows;
   private boolean prepared;
+  private boolean isCommitDeferred;
 
   WriteExecution(
       TableDefinition table, ExecutionContext context, Callback<StatementResult> callback) {
@@ -39,11 +45,31 @@ abstract class WriteExecution extends StepwiseExecution {
   /** Returns true once it has added all requests. Any call may start an operation. */
   abstract boolean prepareRequests();
 
+  /** Takes one page's output, and returns the AUTO_INCREMENT values to claim before the commit. */
+  List<Long> addOutput(int shard, ByteReader output) {
+    WriteResult result = WriteResult.readFrom(output);
+    changedRows += result.changedRows();
+    matchedRows += result.matchedRows();
+    return result.unclaimedIds();
+  }
+
+  /** Called before a deferred commit. Returns true if it has added more requests. */
+  boolean repeatRequests() {
+    return false;
+  }
+
+  /** Called once, after all requests have returned. It can throw only before the commit. */
+  StatementResult finishStatement() {
+    return StatementResult.ofModification(changedRows, matchedRows);
+  }
+
   /** Tries all the added requests at once. {@code result} is what they return unless one fails. */
-  final void tryCommitDirectly(WriteResult result) {
-    tryCommitDirectly(
-        requestsByShard.values().stream().flatMap(Deque::stream).toList(),
-        StatementResult.ofWrite(result));
+  final void tryCommitDirectly(StatementResult result) {
+    tryCommitDirectly(requestsByShard.values().stream().flatMap(Deque::stream).toList(), result);
+  }
+
+  final void deferCommit() {
+    isCommitDeferred = true;
   }
 
   final void addRequest(int shard, EncodedProgram program, byte[] arguments) {
@@ -61,6 +87,10 @@ abstract class WriteExecution extends StepwiseExecution {
         new ScanArguments(getPageLimits(program), rowLimit, spans, parameters).encode());
   }
 
+  final void discardRequests(int shard) {
+    requestsByShard.remove(shard);
+  }
+
   final PageLimits getPageLimits(EncodedProgram program) {
     return program.scalePageLimits(context.getPageLimits(1));
   }
@@ -70,14 +100,29 @@ abstract class WriteExecution extends StepwiseExecution {
     return Math.ceilDiv(getPageLimits(program).keyCount(), table.indexes().size());
   }
 
+  final StatementIds getStatementIds() {
+    if (statementIds == null) {
+      StatementEnvironment environment = context.environment();
+      statementIds =
+          environment
+              .getAllocator()
+              .beginStatement(environment.getCluster(), environment.getLoop(), table);
+    }
+    return statementIds;
+  }
+
   @Override
   final boolean runStep() {
     if (!prepared) {
       prepared = prepareRequests();
-    } else if (requestsByShard.isEmpty()) {
-      complete(StatementResult.ofWrite(total));
-    } else {
+    } else if (!requestsByShard.isEmpty()) {
       sendNextRequests();
+    } else if (!unclaimedIds.isEmpty()) {
+      getStatementIds().claim(List.copyOf(unclaimedIds), awaitResult(_ -> unclaimedIds.clear()));
+    } else if (repeatRequests()) {
+      isCommitDeferred = false;
+    } else {
+      complete(finishStatement());
     }
     return true;
   }
@@ -86,22 +131,30 @@ abstract class WriteExecution extends StepwiseExecution {
     List<ShardRequest> batch = new ArrayList<>(requestsByShard.size());
     requestsByShard.values().forEach(requests -> batch.add(requests.removeFirst()));
     requestsByShard.values().removeIf(Deque::isEmpty);
-    sendBatch(batch, requestsByShard.isEmpty(), pages -> addPages(batch, pages));
+    sendBatch(
+        batch, requestsByShard.isEmpty() && !isCommitDeferred, pages -> addPages(batch, pages));
   }
 
   private void addPages(List<ShardRequest> batch, List<Page> pages) {
     for (int index = 0; index < pages.size(); index++) {
       Page page = pages.get(index);
+      ShardRequest request = batch.get(index);
       warnings.addFromPage(page.output());
-      total = total.add(WriteResult.readFrom(new ByteReader(page.output())));
-      if (page.continuation() != null) {
-        ShardRequest next = batch.get(index).withContinuation(page.continuation());
-        requestsByShard.computeIfAbsent(next.shard(), _ -> new ArrayDeque<>(1)).addFirst(next);
+      List<Long> ids = addOutput(request.shard(), new ByteReader(page.output()));
+      memory.addBytes((long) ids.size() * Long.BYTES);
+      unclaimedIds.addAll(ids);
+      byte[] continuation = page.continuation();
+      boolean isDeferred = Arrays.equals(continuation, WriteResult.COMMIT_DEFERRED);
+      isCommitDeferred |= isDeferred || !ids.isEmpty();
+      if (continuation != null && !isDeferred) {
+        requestsByShard
+            .computeIfAbsent(request.shard(), _ -> new ArrayDeque<>(1))
+            .addFirst(request.withContinuation(continuation));
       }
     }
     // Complete in this step, so that a cancellation cannot hide the commit.
     if (isCommitted()) {
-      complete(StatementResult.ofWrite(total));
+      complete(finishStatement());
     }
   }
 }

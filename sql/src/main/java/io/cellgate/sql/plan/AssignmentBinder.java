@@ -1,6 +1,5 @@
 package io.cellgate.sql.plan;
 
-import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.ast.Expression.Default;
 import io.cellgate.sql.ast.Literal;
@@ -12,7 +11,6 @@ import io.cellgate.sql.program.RowUpdate;
 import io.cellgate.sql.schema.ColumnDefinition;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.SqlType;
-import io.cellgate.sql.type.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -71,14 +69,12 @@ final class AssignmentBinder {
       case VALUE -> new Constant(definition.defaultValue(), definition.type());
       case CURRENT_TIMESTAMP -> bindCurrentTimestamp(column);
       case NONE -> {
-        if (definition.nullable() || definition.autoIncrement()) {
-          yield new Constant(null, SqlType.NULL);
+        if (!definition.hasDefault()) {
+          throw definition.createNoDefaultError();
         }
-        if (definition.type().kind() == TypeKind.ENUM) {
-          yield new Constant(definition.type().enumValues().getFirst(), definition.type());
-        }
-        throw SqlError.NO_DEFAULT.toException(
-            "Field '" + definition.name() + "' doesn't have a default value");
+        yield definition.nullable() || definition.autoIncrement()
+            ? new Constant(null, SqlType.NULL)
+            : new Constant(definition.type().enumValues().getFirst(), definition.type());
       }
     };
   }

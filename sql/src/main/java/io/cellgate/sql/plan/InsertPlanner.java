@@ -9,14 +9,19 @@ import io.cellgate.sql.ast.TableSource;
 import io.cellgate.sql.catalog.RowIdColumn;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.ColumnSlot;
+import io.cellgate.sql.expression.Constant;
+import io.cellgate.sql.program.ColumnAssignment;
 import io.cellgate.sql.program.GuardedTable;
 import io.cellgate.sql.program.InsertProgram;
 import io.cellgate.sql.program.RowUpdate;
+import io.cellgate.sql.schema.ColumnDefinition;
+import io.cellgate.sql.type.Assignment;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +32,7 @@ final class InsertPlanner {
   private final GuardedTable table;
   private final int columnCount;
   private final AssignmentBinder assignments;
+  private final Set<Integer> columnsWithoutDefault = new TreeSet<>();
 
   InsertPlanner(Statement.Insert insert, StatementBinder binder) {
     this.insert = insert;
@@ -40,7 +46,7 @@ final class InsertPlanner {
 
   Plan createPlan() {
     List<Integer> columns = getInsertedColumns();
-    List<List<BoundExpression>> rows = new ArrayList<>();
+    List<List<ColumnAssignment>> rows = new ArrayList<>();
     for (var values : insert.rows()) {
       boolean usesDefaults = values.isEmpty() && insert.columns().isEmpty();
       if (values.size() != columns.size() && !usesDefaults) {
@@ -58,7 +64,9 @@ final class InsertPlanner {
         EncodedProgram.of(
             program.encode(), update == null ? List.of() : update.getExpressions().toList());
     return binder.createPlan(
-        List.of(), Plan.Access.WRITE, new Operation.Insert(program, encodedProgram, rows));
+        List.of(),
+        Plan.Access.WRITE,
+        new Operation.Insert(program, encodedProgram, rows, List.copyOf(columnsWithoutDefault)));
   }
 
   private List<Integer> getInsertedColumns() {
@@ -76,15 +84,32 @@ final class InsertPlanner {
     return List.copyOf(columns);
   }
 
-  private List<BoundExpression> bindRow(List<Integer> columns, List<Expression> values) {
-    BoundExpression[] row = new BoundExpression[columnCount];
+  private List<ColumnAssignment> bindRow(List<Integer> columns, List<Expression> values) {
+    List<ColumnAssignment> row = new ArrayList<>(columnCount);
+    BitSet assignedColumns = new BitSet(columnCount);
     for (int index = 0; index < values.size(); index++) {
       int column = columns.get(index);
-      row[column] = assignments.bindValue(column, values.get(index), this::refuseColumn);
+      assignedColumns.set(column);
+      row.add(
+          new ColumnAssignment(
+              column, assignments.bindValue(column, values.get(index), this::refuseColumn)));
     }
-    Arrays.setAll(
-        row, column -> row[column] == null ? assignments.bindDefault(column) : row[column]);
-    return Arrays.asList(row);
+    for (int column = 0; column < columnCount; column++) {
+      if (!assignedColumns.get(column)) {
+        row.add(new ColumnAssignment(column, bindOmittedColumn(column)));
+      }
+    }
+    return row;
+  }
+
+  private BoundExpression bindOmittedColumn(int column) {
+    ColumnDefinition definition = table.definition().columns().get(column);
+    if (insert.mode() != Statement.Insert.Mode.IGNORE || definition.hasDefault()) {
+      return assignments.bindDefault(column);
+    }
+    columnsWithoutDefault.add(column);
+    return new Constant(
+        Assignment.getImplicitDefault(definition.type(), definition.name()), definition.type());
   }
 
   private @Nullable BoundExpression refuseColumn(Expression node) {

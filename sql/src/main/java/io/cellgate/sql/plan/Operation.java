@@ -1,6 +1,7 @@
 package io.cellgate.sql.plan;
 
 import io.cellgate.sql.expression.BoundExpression;
+import io.cellgate.sql.program.ColumnAssignment;
 import io.cellgate.sql.program.InsertProgram;
 import io.cellgate.sql.program.Projection;
 import io.cellgate.sql.program.SelectProgram;
@@ -38,9 +39,17 @@ public sealed interface Operation {
       @Nullable BoundExpression offset)
       implements Operation {}
 
-  /** INSERT or REPLACE. Each of {@code rows} has a value for every column. */
+  /**
+   * INSERT or REPLACE.
+   *
+   * @param rows each assigns every column, in the order of evaluation
+   * @param columnsWithoutDefault those that the statement omits although they need a value
+   */
   record Insert(
-      InsertProgram program, EncodedProgram encodedProgram, List<List<BoundExpression>> rows)
+      InsertProgram program,
+      EncodedProgram encodedProgram,
+      List<List<ColumnAssignment>> rows,
+      List<Integer> columnsWithoutDefault)
       implements Operation {}
 
   /** An UPDATE or DELETE that changes rows as it finds them. With a limit, it has one shard. */

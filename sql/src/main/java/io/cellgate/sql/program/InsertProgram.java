@@ -4,36 +4,56 @@ import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.ShardProgram;
 import io.cellgate.core.shard.ShardView;
-import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.Statement.Insert.Mode;
-import io.cellgate.sql.catalog.RowIdColumn;
-import io.cellgate.sql.schema.StoredRow;
-import io.cellgate.sql.type.Row;
 import io.cellgate.sql.type.Values;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Inserts rows in order, and outputs a {@link WriteResult}. It has one page: the router divides a
- * large INSERT into several calls, so that no row is sent twice.
+ * Inserts rows in order, and outputs an {@link InsertResult}. It has one page: the router divides a
+ * large INSERT into several calls, so that no row is sent twice. It returns {@link
+ * WriteResult#COMMIT_DEFERRED} if the router must see the output before the commit.
  *
  * @param update the ON DUPLICATE KEY UPDATE clause, which takes precedence over {@code mode}
  */
 public record InsertProgram(GuardedTable table, Mode mode, @Nullable RowUpdate update)
     implements ShardProgram {
-  /** A {@link RowFormat} row, and the value that the router generated for it or 0. */
-  public record NewRow(byte[] rowBytes, long generatedId) {}
+  /** A {@link RowFormat} row, and its position in the statement, from 1. */
+  public record NewRow(int number, byte[] rowBytes, IdSource idSource) {}
+
+  /** Where a row's AUTO_INCREMENT value comes from. */
+  public enum IdSource {
+    /** The row has no value, or one that no router will generate. */
+    CLAIMED,
+    /** The router must claim the value if it is new to the table. */
+    UNCLAIMED,
+    GENERATED,
+    /** Generated, and due to a later row of the statement if this one is not inserted. */
+    GENERATED_BEFORE_OTHERS
+  }
 
   /** Returns whether an invalid value is an error, and not adjusted with a warning. */
   public boolean isStrict() {
     return mode != Mode.IGNORE;
   }
 
-  public static byte[] encodeArguments(List<NewRow> rows, @Nullable Object[] parameters) {
-    ByteWriter writer = new ByteWriter();
+  /** Returns whether a duplicate key can leave a row uninserted without failing the statement. */
+  public boolean canSkipRows() {
+    return mode == Mode.IGNORE || update != null;
+  }
+
+  /** Returns whether every row is inserted as it is, unless the statement fails. */
+  public boolean isPlain() {
+    return mode == Mode.INSERT && update == null;
+  }
+
+  /** If {@code reportsFailure}, a row's error is part of the output and is not thrown. */
+  public static byte[] encodeArguments(
+      List<NewRow> rows, @Nullable Object[] parameters, boolean reportsFailure) {
+    ByteWriter writer = new ByteWriter().writeBoolean(reportsFailure);
     Values.writeAll(writer, parameters);
-    rows.forEach(row -> writer.writeBytes(row.rowBytes).writeVarLong(row.generatedId));
+    rows.forEach(
+        row -> writer.writeVarInt(row.number).writeBytes(row.rowBytes).writeEnum(row.idSource));
     return writer.toByteArray();
   }
 
@@ -41,77 +61,18 @@ public record InsertProgram(GuardedTable table, Mode mode, @Nullable RowUpdate u
   public byte @Nullable [] execute(
       ShardView view, byte[] arguments, byte @Nullable [] continuation, ByteWriter output) {
     table.guard().require(view);
-    TableWriter writer = new TableWriter(table.definition(), view);
     ByteReader reader = new ByteReader(arguments);
-    @Nullable Object[] parameters = Values.readAll(reader);
-    WriteResult result = WriteResult.NONE;
-    while (reader.getRemaining() > 0) {
-      NewRow row = new NewRow(reader.readBytes(), reader.readVarLong());
-      result = result.add(insertRow(writer, row, parameters));
+    boolean reportsFailure = reader.readBoolean();
+    InsertPage page = new InsertPage(this, view, Values.readAll(reader), reportsFailure);
+    IdSource[] idSources = IdSource.values();
+    boolean proceeds = true;
+    while (proceeds && reader.getRemaining() > 0) {
+      proceeds =
+          page.addRow(
+              new NewRow(reader.readVarInt(), reader.readBytes(), reader.readEnum(idSources)));
     }
-    result.writeTo(output);
-    return null;
-  }
-
-  private WriteResult insertRow(TableWriter writer, NewRow newRow, @Nullable Object[] parameters) {
-    StoredRow row = readRow(newRow.rowBytes);
-    int rowCount = 1;
-    for (var duplicate = writer.findDuplicate(row);
-        duplicate != null;
-        duplicate = writer.findDuplicate(row)) {
-      StoredRow existingRow = readRow(duplicate.rowBytes());
-      checkGeneratedId(newRow.generatedId, existingRow);
-      if (update != null) {
-        return writer.updateRow(existingRow, update, row, parameters)
-            ? new WriteResult(2, 2, 0, readId(existingRow))
-            : WriteResult.ofRow(false);
-      }
-      switch (mode) {
-        case INSERT -> throw writer.createDuplicateError(duplicate.index(), row);
-        case IGNORE -> {
-          return WriteResult.NONE;
-        }
-        case REPLACE -> {
-          writer.deleteRow(existingRow);
-          rowCount++;
-        }
-      }
-    }
-    writer.insertRow(row, newRow.rowBytes);
-    return createResult(newRow, rowCount);
-  }
-
-  private WriteResult createResult(NewRow newRow, int rowCount) {
-    long explicitId = newRow.generatedId == 0 ? readId(readRow(newRow.rowBytes)) : 0;
-    return new WriteResult(rowCount, rowCount, newRow.generatedId, explicitId);
-  }
-
-  /** Returns the output for {@code rows} if no call fails, or null if stored rows can change it. */
-  public @Nullable WriteResult predictResult(Stream<NewRow> rows) {
-    return mode == Mode.INSERT && update == null
-        ? rows.map(row -> createResult(row, 1)).reduce(WriteResult.NONE, WriteResult::add)
-        : null;
-  }
-
-  /** Another router can store an explicit value that lies in this router's reserved range. */
-  private void checkGeneratedId(long generatedId, Row existingRow) {
-    if (generatedId != 0 && generatedId == readId(existingRow)) {
-      throw SqlError.GENERATED_ID_TAKEN.toException(
-          "The generated AUTO_INCREMENT value %d was already inserted explicitly; retry the statement"
-              .formatted(generatedId));
-    }
-  }
-
-  private StoredRow readRow(byte[] rowBytes) {
-    return new StoredRow(table.definition()).reset(rowBytes);
-  }
-
-  private long readId(Row row) {
-    int column = table.findAutoIncrementColumn();
-    return column >= RowIdColumn.getFirstVisibleColumn(table.definition())
-            && row.getValue(column) instanceof Number id
-        ? id.longValue()
-        : 0;
+    page.getResult().writeTo(output);
+    return page.defersCommit() ? WriteResult.COMMIT_DEFERRED : null;
   }
 
   public byte[] encode() {

@@ -2,8 +2,12 @@ package io.cellgate.sql.program;
 
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.sql.Warnings;
 import io.cellgate.sql.schema.StoredRow;
+import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Row;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Updates or deletes the rows of one page, and outputs their {@link WriteResult}. */
@@ -13,7 +17,9 @@ final class ModifyPage implements PageWriter {
   private final ScanArguments arguments;
   private final PageBudget budget;
   private final ByteWriter output;
-  private WriteResult result = WriteResult.NONE;
+  private final List<Long> unclaimedIds = new ArrayList<>(0);
+  private long changedRows;
+  private long matchedRows;
 
   /** The rows that this and earlier pages matched. */
   private long rowCount;
@@ -36,19 +42,24 @@ final class ModifyPage implements PageWriter {
   public boolean addRow(JoinedRow joinedRow) {
     budget.chargeKeys(writer.getIndexCount() - 1);
     StoredRow row = joinedRow.getStoredRow(0);
-    boolean changed = true;
+    matchedRows++;
     if (update == null) {
       writer.deleteRow(row);
+      changedRows++;
     } else {
-      changed = writer.updateRow(row, update, Row.EMPTY, arguments.parameters());
+      updateRow(row, update);
     }
-    result = result.add(WriteResult.ofRow(changed));
     return ++rowCount < arguments.rowLimit();
+  }
+
+  /** Returns whether the page gave a row an AUTO_INCREMENT value, which the router must claim. */
+  boolean defersCommit() {
+    return !unclaimedIds.isEmpty();
   }
 
   @Override
   public void finishPage() {
-    result.writeTo(output);
+    new WriteResult(changedRows, matchedRows, unclaimedIds).writeTo(output);
   }
 
   @Override
@@ -59,5 +70,18 @@ final class ModifyPage implements PageWriter {
   @Override
   public void restoreState(ByteReader continuation) {
     rowCount = continuation.readVarLong();
+  }
+
+  private void updateRow(StoredRow row, RowUpdate rowUpdate) {
+    Warnings.setRowNumber(rowCount + 1);
+    TableDefinition table = writer.getTable();
+    @Nullable Object[] oldValues = row.getValues();
+    @Nullable Object[] newValues =
+        rowUpdate.computeValues(table, oldValues, Row.EMPTY, arguments.parameters());
+    if (newValues != null) {
+      writer.updateRow(oldValues, newValues);
+      RowUpdate.addAssignedId(table, oldValues, newValues, unclaimedIds);
+      changedRows++;
+    }
   }
 }

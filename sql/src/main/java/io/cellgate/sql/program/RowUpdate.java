@@ -55,6 +55,24 @@ public record RowUpdate(
     return values;
   }
 
+  /**
+   * Adds the row's AUTO_INCREMENT value to {@code ids} if an update gave it one that could be
+   * generated.
+   */
+  static void addAssignedId(
+      TableDefinition table,
+      @Nullable Object[] oldValues,
+      @Nullable Object[] newValues,
+      List<Long> ids) {
+    int column = table.findAutoIncrementColumn();
+    if (column >= 0
+        && newValues[column] instanceof Long id
+        && id > 0
+        && !id.equals(oldValues[column])) {
+      ids.add(id);
+    }
+  }
+
   void writeTo(ByteWriter writer) {
     writer.writeList(assignments, ColumnAssignment::writeTo);
     writer.writeList(timestampAssignments, ColumnAssignment::writeTo);

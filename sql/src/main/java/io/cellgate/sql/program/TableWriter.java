@@ -10,7 +10,6 @@ import io.cellgate.sql.catalog.UniqueViolations;
 import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.Keys;
 import io.cellgate.sql.schema.RowFormat;
-import io.cellgate.sql.schema.StoredRow;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Row;
 import io.cellgate.sql.type.Values;
@@ -32,6 +31,10 @@ final class TableWriter {
   TableWriter(TableDefinition table, ShardView view) {
     this.table = table;
     this.view = view;
+  }
+
+  TableDefinition getTable() {
+    return table;
   }
 
   int getIndexCount() {
@@ -70,14 +73,23 @@ final class TableWriter {
     }
   }
 
-  /** Applies {@code update} to {@code storedRow}, and returns whether that changed it. */
-  boolean updateRow(
-      StoredRow storedRow, RowUpdate update, Row proposedRow, @Nullable Object[] parameters) {
-    @Nullable Object[] oldValues = storedRow.getValues();
-    @Nullable Object[] newValues = update.computeValues(table, oldValues, proposedRow, parameters);
-    if (newValues == null) {
-      return false;
+  /** Returns the first unique index in which another row has the key of {@code newValues}. */
+  @Nullable IndexDefinition findViolatedIndex(
+      @Nullable Object[] oldValues, @Nullable Object[] newValues) {
+    for (IndexDefinition index : table.indexes()) {
+      if (index.unique() && index.readable()) {
+        byte[] newKey = Keys.encodeKey(table, index, Row.of(newValues));
+        if (!Arrays.equals(newKey, Keys.encodeKey(table, index, Row.of(oldValues)))
+            && view.getForUpdate(newKey) != null) {
+          return index;
+        }
+      }
     }
+    return null;
+  }
+
+  /** Changes an existing row, or throws error 1062. */
+  void updateRow(@Nullable Object[] oldValues, @Nullable Object[] newValues) {
     int shardKey = table.shardKeyColumn();
     if (Values.compare(table.getColumnType(shardKey), oldValues[shardKey], newValues[shardKey])
         != 0) {
@@ -86,7 +98,6 @@ final class TableWriter {
               .formatted(table.columns().get(shardKey).name()));
     }
     replaceRow(Row.of(oldValues), Row.of(newValues), RowFormat.encode(table, newValues));
-    return true;
   }
 
   DatabaseException createDuplicateError(IndexDefinition index, Row row) {

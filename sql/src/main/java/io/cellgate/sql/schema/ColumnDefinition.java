@@ -2,9 +2,12 @@ package io.cellgate.sql.schema;
 
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.SqlError;
+import io.cellgate.sql.Warnings;
 import io.cellgate.sql.type.Assignment;
 import io.cellgate.sql.type.SqlType;
+import io.cellgate.sql.type.TypeKind;
 import io.cellgate.sql.type.Values;
 import org.jspecify.annotations.Nullable;
 
@@ -33,9 +36,22 @@ public record ColumnDefinition(
   /** Returns what this column stores when it is assigned {@code value}. */
   public @Nullable Object convertValue(@Nullable Object value) {
     if (value == null && !nullable) {
-      throw SqlError.NULL_NOT_ALLOWED.toException("Column '" + name + "' cannot be null");
+      Warnings.raiseWarning(SqlError.NULL_NOT_ALLOWED, "Column '" + name + "' cannot be null");
+      return Assignment.getImplicitDefault(type, name);
     }
     return Assignment.convert(type, value, name);
+  }
+
+  /** Returns whether INSERT may omit this column. An ENUM defaults to its first member. */
+  public boolean hasDefault() {
+    return defaultKind != DefaultKind.NONE
+        || nullable
+        || autoIncrement
+        || type.kind() == TypeKind.ENUM;
+  }
+
+  public DatabaseException createNoDefaultError() {
+    return SqlError.NO_DEFAULT.toException("Field '" + name + "' doesn't have a default value");
   }
 
   public void writeTo(ByteWriter writer) {

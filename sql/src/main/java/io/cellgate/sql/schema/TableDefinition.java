@@ -50,6 +50,16 @@ public record TableDefinition(
     return -1;
   }
 
+  /** Returns the index of the AUTO_INCREMENT column, or -1. */
+  public int findAutoIncrementColumn() {
+    for (int column = 0; column < columns.size(); column++) {
+      if (columns.get(column).autoIncrement()) {
+        return column;
+      }
+    }
+    return -1;
+  }
+
   public void writeTo(ByteWriter writer) {
     writer.writeByte(FORMAT_VERSION).writeByte(ShardHash.VERSION);
     writer.writeVarLong(id).writeString(database).writeString(name);

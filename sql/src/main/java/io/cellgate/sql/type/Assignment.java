@@ -1,18 +1,38 @@
 package io.cellgate.sql.type;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.SqlError;
+import io.cellgate.sql.Warnings;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.time.Duration;
+import java.time.LocalDateTime;
+import java.time.temporal.Temporal;
 import java.util.Arrays;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Converts a value to the type of the column that stores it, as MySQL's strict mode does. */
+/**
+ * Converts a value to the type of the column that stores it. An invalid value is an error in strict
+ * mode; under IGNORE it is adjusted with a warning, unless MySQL's result cannot be stored here.
+ */
 public final class Assignment {
-  private static final int MAX_QUOTED_LENGTH = 64;
+  private static final int MAX_QUOTED_LENGTH = 128;
+  private static final int MAX_ESCAPED_BYTES = 6;
+  private static final SqlType WHOLE_SECONDS = SqlType.ofDateTime(0);
+
+  /** MySQL accepts such text for an integer column without a warning. */
+  private static final Pattern INTEGER_WITH_EMPTY_EXPONENT =
+      Pattern.compile("\\s*+[+-]?[\\d.]++[eE][+-]?");
+
+  private static final Pattern DATE_BEFORE_TIME =
+      Pattern.compile("\\s*+(\\d{12}|\\d+\\D\\d+\\D\\d+[T ]+\\d)");
 
   private Assignment() {}
 
@@ -30,15 +50,26 @@ public final class Assignment {
     return switch (type.kind()) {
       case NULL -> null;
       case BIT -> convertToBit(value, columnName);
-      case TINYINT, SMALLINT, MEDIUMINT, INT, BIGINT, DECIMAL ->
-          convertToExactNumber(type, value, columnName);
+      case TINYINT, SMALLINT, MEDIUMINT, INT, BIGINT -> convertToInteger(type, value, columnName);
+      case DECIMAL -> convertToDecimal(type, value, columnName);
       case FLOAT, DOUBLE -> convertToFloatingPoint(type, value, columnName);
       case CHAR, VARCHAR, TEXT -> fitString(type, decodeText(value, columnName), columnName);
       case BINARY, VARBINARY, BLOB -> fitBytes(type, TextFormat.toBytes(value), columnName);
-      case JSON -> JsonText.normalize(decodeText(value, columnName));
+      case JSON -> convertToJson(value, columnName);
       case ENUM -> convertToEnum(type, value, columnName);
       case DATE, TIME, DATETIME, TIMESTAMP -> convertToTemporal(type, value, columnName);
     };
+  }
+
+  /** Returns what IGNORE stores in a NOT NULL column that gets NULL or no value. */
+  public static Object getImplicitDefault(SqlType type, String columnName) {
+    if (type.kind() == TypeKind.ENUM
+        || type.kind() == TypeKind.JSON
+        || type.getFamily() == TypeFamily.DATETIME) {
+      throw createUnadjustableError(columnName);
+    }
+    return requireNonNull(
+        convert(type, type.getFamily().isStringOrBytes() ? "" : (Object) 0L, columnName));
   }
 
   /** Returns the member of the ENUM {@code type} that equals {@code text}, or null. */
@@ -73,81 +104,155 @@ public final class Assignment {
             : new BigDecimal(
                 new BigInteger(1, fitBytes(SqlType.BYTES, TextFormat.toBytes(value), columnName)));
     if (number.signum() < 0 || number.compareTo(BigDecimal.ONE) > 0) {
-      throw createTooLongError(columnName);
+      Warnings.raiseWarning(SqlError.DATA_TOO_LONG, describe("Data too long", columnName));
+      return 1L;
     }
     return number.longValue();
   }
 
-  private static Object convertToExactNumber(SqlType type, Object value, String columnName) {
-    boolean isDecimal = type.kind() == TypeKind.DECIMAL;
-    if (!isDecimal && value instanceof Long integer && Numbers.isInRange(type, integer)) {
+  private static Object convertToInteger(SqlType type, Object value, String columnName) {
+    if (value instanceof Long integer && Numbers.isInRange(type, integer)) {
       return value;
     }
-    BigDecimal number =
-        isDecimal
-            ? Numbers.toDecimal(value).setScale(type.scale(), RoundingMode.HALF_UP)
-            : Numbers.roundToInteger(value);
+    BigDecimal number = Numbers.roundToInteger(value);
     boolean isNegativeDecimal = value instanceof BigDecimal decimal && decimal.signum() < 0;
     if (!Numbers.isInRange(type, number) || (type.unsigned() && isNegativeDecimal)) {
-      throw createOutOfRangeError(columnName);
+      return Numbers.toIntegerValue(limitToRange(type, number, columnName));
     }
-    checkNumericText(isDecimal ? "decimal" : "integer", value, columnName);
-    return isDecimal ? number : Numbers.toIntegerValue(number);
+    if (isMalformedNumber(value)) {
+      String text = TextFormat.toText(value);
+      if (!Numbers.startsWithNumber(text)) {
+        raiseIncorrectValue("integer", value, columnName);
+      } else if (!INTEGER_WITH_EMPTY_EXPONENT.matcher(text).matches()) {
+        raiseTruncation(columnName);
+      }
+    }
+    return Numbers.toIntegerValue(number);
+  }
+
+  private static BigDecimal convertToDecimal(SqlType type, Object value, String columnName) {
+    if (isMalformedNumber(value)) {
+      if (Warnings.isStrictMode() || !Numbers.startsWithNumber(TextFormat.toText(value))) {
+        raiseIncorrectValue("decimal", value, columnName);
+      } else {
+        noteTruncation(columnName);
+      }
+    }
+    BigDecimal exact = Numbers.toDecimal(value);
+    BigDecimal number = exact.setScale(type.scale(), RoundingMode.HALF_UP);
+    if (type.unsigned() && exact.signum() < 0) {
+      return limitToRange(type, number, columnName).setScale(type.scale());
+    }
+    if (!Numbers.isInRange(type, number)) {
+      return limitToRange(type, number, columnName);
+    }
+    if (number.compareTo(exact) != 0) {
+      noteTruncation(columnName);
+    }
+    return number;
+  }
+
+  private static BigDecimal limitToRange(SqlType type, BigDecimal number, String columnName) {
+    raiseOutOfRange(columnName);
+    return number.max(Numbers.getMinimum(type)).min(Numbers.getMaximum(type));
   }
 
   private static Object convertToFloatingPoint(SqlType type, Object value, String columnName) {
-    checkNumericText("double", value, columnName);
+    if (isMalformedNumber(value)) {
+      raiseTruncation(columnName);
+    }
     boolean isFloat = type.kind() == TypeKind.FLOAT;
+    double maximum = isFloat ? Float.MAX_VALUE : Double.MAX_VALUE;
     double number = Numbers.toDecimal(value).doubleValue();
-    if (Math.abs(number) > (isFloat ? Float.MAX_VALUE : Double.MAX_VALUE)) {
-      throw createOutOfRangeError(columnName);
+    if (Math.abs(number) > maximum) {
+      raiseOutOfRange(columnName);
+      number = Math.copySign(maximum, number);
     }
     return isFloat ? (Object) (float) number : (Object) number;
   }
 
-  private static void checkNumericText(String typeName, Object value, String columnName) {
-    if (!(value instanceof String || value instanceof byte[])) {
-      return;
-    }
-    String text = TextFormat.toText(value);
-    if (!Numbers.isNumber(text)) {
-      throw Numbers.startsWithNumber(text)
-          ? createTruncatedError(columnName)
-          : createIncorrectValueError(SqlError.INCORRECT_VALUE, typeName, value, columnName);
-    }
+  private static boolean isMalformedNumber(Object value) {
+    return (value instanceof String || value instanceof byte[])
+        && !Numbers.isNumber(TextFormat.toText(value));
   }
 
+  /** Bytes that are not UTF-8 end the text. */
   private static String decodeText(Object value, String columnName) {
-    Object decoded =
-        value instanceof String ? value : Literals.decodeString(TextFormat.toBytes(value));
-    if (decoded instanceof String text) {
+    if (value instanceof String text) {
       return text;
     }
-    throw createIncorrectValueError(SqlError.INCORRECT_VALUE, "string", value, columnName);
+    ByteBuffer bytes = ByteBuffer.wrap(TextFormat.toBytes(value));
+    CharBuffer text = CharBuffer.allocate(bytes.remaining());
+    if (UTF_8.newDecoder().decode(bytes, text, true).isError()) {
+      raiseIncorrectValue("string", escapeBytes(bytes), columnName);
+    }
+    return text.flip().toString();
   }
 
-  /** Only trailing spaces may be cut off. CHAR never keeps them. */
+  private static String escapeBytes(ByteBuffer bytes) {
+    StringBuilder text = new StringBuilder();
+    for (int count = 0; count < MAX_ESCAPED_BYTES && bytes.hasRemaining(); count++) {
+      byte next = bytes.get();
+      text.append(next >= ' ' ? Character.toString(next) : "\\x%02X".formatted(next));
+    }
+    return text + (bytes.hasRemaining() ? "..." : "");
+  }
+
+  private static String convertToJson(Object value, String columnName) {
+    if (value instanceof byte[] || value instanceof HexadecimalValue) {
+      throw SqlError.BINARY_JSON.toException(
+          "Cannot create a JSON value from a string with CHARACTER SET 'binary'.");
+    }
+    if (!(value instanceof String text)) {
+      throw SqlError.INVALID_JSON.toException(
+          "Invalid JSON text: the value for column '%s' is not a string, and may need CAST"
+              .formatted(columnName));
+    }
+    return JsonText.normalize(text);
+  }
+
+  /** Cutting off trailing spaces is not an error. CHAR never keeps them. */
   private static String fitString(SqlType type, String text, String columnName) {
-    String result = type.kind() == TypeKind.CHAR ? trimTrailingSpaces(text) : text;
-    if (3L * result.length() <= type.length()) {
-      return result;
+    boolean isPadded = type.kind() == TypeKind.CHAR;
+    String full = isPadded ? trimTrailingSpaces(text) : text;
+    if (3L * full.length() <= type.length()) {
+      return full;
     }
-    int length =
-        type.kind() == TypeKind.TEXT
-            ? result.getBytes(UTF_8).length
-            : result.codePointCount(0, result.length());
-    int end = result.length() - Math.max(0, length - type.length());
-    if (end < trimTrailingSpaces(result).length()) {
-      throw createTooLongError(columnName);
+    int end = findEnd(type, full);
+    if (end == full.length()) {
+      return full;
     }
-    return result.substring(0, end);
+    if (end < trimTrailingSpaces(full).length()) {
+      raiseTooLong(columnName);
+    } else {
+      noteTruncation(columnName);
+    }
+    return isPadded ? trimTrailingSpaces(full.substring(0, end)) : full.substring(0, end);
+  }
+
+  /** Returns the length of the longest prefix that fits. The limit of TEXT is in bytes. */
+  private static int findEnd(SqlType type, String text) {
+    if (type.kind() != TypeKind.TEXT) {
+      return text.codePointCount(0, text.length()) <= type.length()
+          ? text.length()
+          : text.offsetByCodePoints(0, type.length());
+    }
+    if (text.getBytes(UTF_8).length <= type.length()) {
+      return text.length();
+    }
+    CharBuffer characters = CharBuffer.wrap(text);
+    UTF_8.newEncoder().encode(characters, ByteBuffer.allocate(type.length()), true);
+    return characters.position();
   }
 
   private static byte[] fitBytes(SqlType type, byte[] bytes, String columnName) {
-    if (bytes.length > type.length()) {
-      throw createTooLongError(columnName);
+    boolean isTooLong = bytes.length > type.length();
+    if (isTooLong) {
+      raiseTooLong(columnName);
     }
-    return type.kind() == TypeKind.BINARY ? Arrays.copyOf(bytes, type.length()) : bytes;
+    return isTooLong || type.kind() == TypeKind.BINARY
+        ? Arrays.copyOf(bytes, type.length())
+        : bytes;
   }
 
   /** A number, or a string of digits that is not a member, selects a member by its index. */
@@ -160,23 +265,47 @@ public final class Assignment {
     double index =
         value instanceof Number || text.matches("\\d{1,5}") ? Numbers.toDouble(value) : 0;
     if (index < 1 || index >= type.enumValues().size() + 1) {
-      throw createTruncatedError(columnName);
+      raiseTruncation(columnName);
+      throw createUnadjustableError(columnName);
     }
     return type.enumValues().get((int) index - 1);
   }
 
   private static Object convertToTemporal(SqlType type, Object value, String columnName) {
-    Object temporal = Temporals.convert(type, value);
+    // MySQL rounds the seconds before it drops the time.
+    Object temporal = Temporals.convert(type.kind() == TypeKind.DATE ? WHOLE_SECONDS : type, value);
     if (temporal == null && value instanceof Number) {
       // MySQL pads a short number with zeros, and reads a long one as a date.
       throw SqlError.unsupported(
           "the number %s as a %s for column '%s'".formatted(quote(value), type.kind(), columnName));
     }
     if (temporal == null || (type.kind() == TypeKind.TIMESTAMP && !isInTimestampRange(temporal))) {
-      String typeName = type.kind() == TypeKind.TIMESTAMP ? "datetime" : TypeNames.getName(type);
-      throw createIncorrectValueError(SqlError.TRUNCATED_VALUE, typeName, value, columnName);
+      Warnings.raiseWarning(createIncorrectTemporalError(type, value, columnName));
+      throw createUnadjustableError(columnName);
     }
-    return temporal;
+    boolean dropsPart =
+        switch (type.kind()) {
+          case DATE -> Temporals.toMicros(temporal) % Temporals.MICROS_PER_DAY != 0;
+          case TIME -> hasDatePart(value);
+          default -> false;
+        };
+    if (dropsPart && Warnings.isStrictMode()) {
+      Warnings.raiseNote(
+          SqlError.TRUNCATED_VALUE,
+          createIncorrectTemporalError(type, value, columnName).getMessage());
+    } else if (dropsPart) {
+      noteTruncation(columnName);
+    }
+    return type.kind() == TypeKind.DATE ? ((LocalDateTime) temporal).toLocalDate() : temporal;
+  }
+
+  /**
+   * Returns whether {@code value}, which is a valid time, is text or a number that starts with a
+   * date.
+   */
+  private static boolean hasDatePart(Object value) {
+    return !(value instanceof Temporal || value instanceof Duration)
+        && DATE_BEFORE_TIME.matcher(TextFormat.toText(value)).lookingAt();
   }
 
   private static boolean isInTimestampRange(Object dateTime) {
@@ -184,22 +313,48 @@ public final class Assignment {
     return seconds >= 1 && seconds <= Integer.MAX_VALUE;
   }
 
-  private static DatabaseException createIncorrectValueError(
-      SqlError error, String typeName, Object value, String columnName) {
-    return error.toException(
-        "Incorrect %s value: %s for column '%s'".formatted(typeName, quote(value), columnName));
+  private static DatabaseException createIncorrectTemporalError(
+      SqlType type, Object value, String columnName) {
+    String typeName = type.kind() == TypeKind.TIMESTAMP ? "datetime" : TypeNames.getName(type);
+    return SqlError.TRUNCATED_VALUE.toException(
+        describeIncorrectValue(typeName, value, columnName));
   }
 
-  private static DatabaseException createOutOfRangeError(String columnName) {
-    return SqlError.COLUMN_OUT_OF_RANGE.toException(
-        "Out of range value for column '" + columnName + "'");
+  /** MySQL would store a zero date, an empty ENUM value or an empty JSON document. */
+  private static DatabaseException createUnadjustableError(String columnName) {
+    return SqlError.unsupported(
+        "INSERT IGNORE of an invalid or missing value for column '" + columnName + "'");
   }
 
-  private static DatabaseException createTooLongError(String columnName) {
-    return SqlError.DATA_TOO_LONG.toException("Data too long for column '" + columnName + "'");
+  private static void raiseIncorrectValue(String typeName, Object value, String columnName) {
+    Warnings.raiseWarning(
+        SqlError.INCORRECT_VALUE, describeIncorrectValue(typeName, value, columnName));
   }
 
-  private static DatabaseException createTruncatedError(String columnName) {
-    return SqlError.DATA_TRUNCATED.toException("Data truncated for column '" + columnName + "'");
+  private static void raiseOutOfRange(String columnName) {
+    Warnings.raiseWarning(SqlError.COLUMN_OUT_OF_RANGE, describe("Out of range value", columnName));
+  }
+
+  private static void raiseTooLong(String columnName) {
+    if (Warnings.isStrictMode()) {
+      throw SqlError.DATA_TOO_LONG.toException(describe("Data too long", columnName));
+    }
+    raiseTruncation(columnName);
+  }
+
+  private static void raiseTruncation(String columnName) {
+    Warnings.raiseWarning(SqlError.DATA_TRUNCATED, describe("Data truncated", columnName));
+  }
+
+  private static void noteTruncation(String columnName) {
+    Warnings.raiseNote(SqlError.DATA_TRUNCATED, describe("Data truncated", columnName));
+  }
+
+  private static String describeIncorrectValue(String typeName, Object value, String columnName) {
+    return describe("Incorrect " + typeName + " value: " + quote(value), columnName);
+  }
+
+  private static String describe(String problem, String columnName) {
+    return problem + " for column '" + columnName + "' at row " + Warnings.getRowNumber();
   }
 }

@@ -155,12 +155,9 @@ class SharedCatalogTest {
     TableDefinition table = createAutoIncrementTable("BIGINT");
     List<Long> firstValues = new ArrayList<>();
     for (int request = 0; request < 100; request++) {
-      otherAllocator.allocate(
-          database.cluster,
-          database.loop,
-          table,
-          50,
-          Callback.of(firstValues::add, Assertions::fail));
+      otherAllocator
+          .beginStatement(database.cluster, database.loop, table)
+          .allocate(50, Callback.of(firstValues::add, Assertions::fail));
     }
     database.loop.runUntil(() -> firstValues.size() == 100);
     assertThat(firstValues)
@@ -207,8 +204,8 @@ class SharedCatalogTest {
   }
 
   private long allocateValues(AutoIncrementAllocator allocator, TableDefinition table, int count) {
-    return this.<Long>waitForResult(
-        callback -> allocator.allocate(database.cluster, database.loop, table, count, callback));
+    return this.<Long>waitForResult(callback ->
+        allocator.beginStatement(database.cluster, database.loop, table).allocate(count, callback));
   }
 
   private Catalog refreshOtherCache() {

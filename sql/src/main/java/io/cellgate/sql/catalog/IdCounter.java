@@ -1,0 +1,203 @@
+package io.cellgate.sql.catalog;
+
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.shard.ShardRequest;
+import io.cellgate.core.shard.ShardView;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stored AUTO_INCREMENT state of a table, and the shard programs that use it.
+ *
+ * <p>One shard has the counter, above which no router has reserved a value. An explicit value can
+ * lie in another router's range, so its writer first raises a <em>fence</em> to it. A shard refuses
+ * generated values at or below its fence.
+ *
+ * @param highestReserved the counter
+ * @param fence the highest fence of any shard, since the counter's shard gets each of them
+ * @param resetVersion the table version of the last reset, which voids all earlier ranges
+ */
+public record IdCounter(Status status, long highestReserved, long fence, long resetVersion) {
+  /** Whether the counter is above the values of all rows. */
+  enum Status {
+    VALID,
+    /** A reset has lowered it, and it must be raised to the highest value that a row has. */
+    NEEDS_SCAN,
+    /** A forced recovery may have lost reservations that routers still use. */
+    NEEDS_RESET
+  }
+
+  /** The value of {@link #createReserveRequest}'s {@code scannedMaximum} before a scan. */
+  static final long NOT_SCANNED = -1;
+
+  /** The last reset. A table of an earlier release has none stored. */
+  private record Reset(long recoveryEpoch, long tableVersion, boolean needsScan) {
+    static Reset decode(byte @Nullable [] value) {
+      if (value == null) {
+        return new Reset(0, 0, false);
+      }
+      ByteReader reader = CatalogKeys.openValue(value);
+      return new Reset(reader.readVarLong(), reader.readVarLong(), reader.readBoolean());
+    }
+
+    byte[] encode() {
+      ByteWriter writer = CatalogKeys.startValue().writeVarLong(recoveryEpoch);
+      return writer.writeVarLong(tableVersion).writeBoolean(needsScan).toByteArray();
+    }
+  }
+
+  /** Returns the value that every generated one must exceed on this shard. */
+  public static long readFence(ShardView view, long tableId) {
+    return CatalogKeys.decodeNumber(view.getLatest(CatalogKeys.getFenceKey(tableId)));
+  }
+
+  /** Returns {@code id} plus 1, unless that overflows. */
+  static long getSuccessor(long id) {
+    return Math.max(id, id + 1);
+  }
+
+  static int getShard(long tableId, int shardCount) {
+    return Math.floorMod(tableId, shardCount);
+  }
+
+  /**
+   * Returns the arguments of {@link #reset} for a table that is new, or has a new AUTO_INCREMENT
+   * option.
+   */
+  static byte[] encodeResetArguments(CatalogTable table, boolean isNewTable) {
+    ByteWriter writer =
+        new ByteWriter().writeLong(table.definition().id()).writeLong(table.version());
+    return writer.writeLong(table.autoIncrementStart()).writeBoolean(isNewTable).toByteArray();
+  }
+
+  /**
+   * Restarts the counter, as part of the DDL transaction that gives the table a new version. That
+   * version's guard keeps values from the old counter's ranges from being committed.
+   */
+  static void reset(ShardView view, byte[] arguments) {
+    ByteReader reader = new ByteReader(arguments);
+    long tableId = reader.readLong();
+    long version = reader.readLong();
+    long start = reader.readLong();
+    boolean isNewTable = reader.readBoolean();
+    byte[] counterKey = CatalogKeys.getCounterKey(tableId);
+    byte[] resetKey = CatalogKeys.getCounterResetKey(tableId);
+    boolean mayHaveHigherRows = CatalogKeys.decodeNumber(view.getForUpdate(counterKey)) >= start;
+    Reset previous = Reset.decode(view.getForUpdate(resetKey));
+    long epoch = view.getRecoveryEpoch();
+    boolean needsScan =
+        !isNewTable && (mayHaveHigherRows || previous.needsScan || previous.recoveryEpoch != epoch);
+    view.put(resetKey, new Reset(epoch, version, needsScan).encode());
+    view.delete(counterKey);
+    view.delete(CatalogKeys.getFenceKey(tableId));
+  }
+
+  /** Returns a request to reserve {@code size} values above the counter and {@code floor}. */
+  static ShardRequest createReserveRequest(
+      CatalogTable table, int shardCount, Reservation reservation, long scannedMaximum) {
+    ByteWriter arguments = startArguments(table);
+    arguments.writeLong(reservation.floor).writeLong(reservation.size);
+    arguments.writeLong(reservation.maxValue).writeBoolean(reservation.isSkippedIfFloorIsReserved);
+    return CatalogPrograms.Kind.RESERVE_IDS.createRequest(
+        getShard(table.definition().id(), shardCount),
+        arguments.writeLong(scannedMaximum).toByteArray());
+  }
+
+  /** A request for {@code size} values above both the counter and {@code floor}. */
+  record Reservation(long floor, long size, long maxValue, boolean isSkippedIfFloorIsReserved) {
+    /** Only reads the counter. */
+    static final Reservation NONE = new Reservation(0, 0, 0, true);
+
+    /** Returns what the counter becomes. */
+    long computeEnd(long counter) {
+      long start = Math.max(counter, floor);
+      return isSkippedIfFloorIsReserved && floor <= counter
+          ? counter
+          : start + Math.clamp(maxValue - start, 0, size);
+    }
+  }
+
+  /** The shard program. It outputs the state before the reservation, which needs a valid one. */
+  static byte @Nullable [] reserveRange(
+      ShardView view, byte[] arguments, byte @Nullable [] continuation, ByteWriter output) {
+    ByteReader reader = new ByteReader(arguments);
+    TableGuard.readFrom(reader).require(view);
+    long tableId = reader.readLong();
+    Reservation reservation =
+        new Reservation(
+            reader.readLong(), reader.readLong(), reader.readLong(), reader.readBoolean());
+    long scannedMaximum = reader.readLong();
+    byte[] counterKey = CatalogKeys.getCounterKey(tableId);
+    byte[] resetKey = CatalogKeys.getCounterResetKey(tableId);
+    long stored = CatalogKeys.decodeNumber(view.getForUpdate(counterKey));
+    long counter = stored;
+    Reset reset = Reset.decode(view.getForUpdate(resetKey));
+    Status status = Status.VALID;
+    if (reset.recoveryEpoch != view.getRecoveryEpoch()) {
+      status = Status.NEEDS_RESET;
+    } else if (reset.needsScan && scannedMaximum == NOT_SCANNED) {
+      status = Status.NEEDS_SCAN;
+    } else if (reset.needsScan) {
+      counter = scannedMaximum;
+      view.put(resetKey, new Reset(reset.recoveryEpoch, reset.tableVersion, false).encode());
+    }
+    if (status == Status.VALID && reservation.computeEnd(counter) != stored) {
+      view.put(counterKey, CatalogKeys.encodeNumber(reservation.computeEnd(counter)));
+    }
+    new IdCounter(status, counter, readFence(view, tableId), reset.tableVersion).writeTo(output);
+    return null;
+  }
+
+  static ShardRequest createFenceRequest(CatalogTable table, int shard, long fence) {
+    return CatalogPrograms.Kind.RAISE_ID_FENCE.createRequest(
+        shard, startArguments(table).writeLong(fence).toByteArray());
+  }
+
+  /** The shard program. */
+  static byte @Nullable [] raiseFence(
+      ShardView view, byte[] arguments, byte @Nullable [] continuation, ByteWriter output) {
+    ByteReader reader = new ByteReader(arguments);
+    TableGuard.readFrom(reader).require(view);
+    byte[] key = CatalogKeys.getFenceKey(reader.readLong());
+    long fence = reader.readLong();
+    if (fence > CatalogKeys.decodeNumber(view.getForUpdate(key))) {
+      view.put(key, CatalogKeys.encodeNumber(fence));
+    }
+    return null;
+  }
+
+  static ShardRequest createReadRequest(long tableId, int shardCount) {
+    return CatalogPrograms.Kind.READ_ID_COUNTER.createRequest(
+        getShard(tableId, shardCount), new ByteWriter().writeLong(tableId).toByteArray());
+  }
+
+  /** The shard program, which runs at a cut. */
+  static byte @Nullable [] readCounter(
+      ShardView view, byte[] arguments, byte @Nullable [] continuation, ByteWriter output) {
+    long tableId = new ByteReader(arguments).readLong();
+    Reset reset = Reset.decode(view.get(CatalogKeys.getCounterResetKey(tableId)));
+    new IdCounter(
+            reset.needsScan ? Status.NEEDS_SCAN : Status.VALID,
+            CatalogKeys.decodeNumber(view.get(CatalogKeys.getCounterKey(tableId))),
+            readFence(view, tableId),
+            reset.tableVersion)
+        .writeTo(output);
+    return null;
+  }
+
+  static IdCounter decode(byte[] output) {
+    ByteReader reader = new ByteReader(output);
+    return new IdCounter(
+        reader.readEnum(Status.values()), reader.readLong(), reader.readLong(), reader.readLong());
+  }
+
+  private void writeTo(ByteWriter writer) {
+    writer.writeEnum(status).writeLong(highestReserved).writeLong(fence).writeLong(resetVersion);
+  }
+
+  private static ByteWriter startArguments(CatalogTable table) {
+    ByteWriter arguments = new ByteWriter();
+    table.getGuard().writeTo(arguments);
+    return arguments.writeLong(table.definition().id());
+  }
+}

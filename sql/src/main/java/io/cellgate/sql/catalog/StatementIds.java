@@ -1,0 +1,62 @@
+package io.cellgate.sql.catalog;
+
+import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.runtime.Callback;
+import io.cellgate.core.runtime.EventLoop;
+import io.cellgate.core.shard.Cluster;
+import io.cellgate.sql.SqlError;
+import io.cellgate.sql.schema.TableDefinition;
+import java.util.List;
+
+/** The AUTO_INCREMENT values that one attempt of a statement generates or gives explicitly. */
+public final class StatementIds {
+  private final Cluster cluster;
+  private final EventLoop loop;
+  private final CatalogTable table;
+  private final IdSequence sequence;
+
+  StatementIds(Cluster cluster, EventLoop loop, CatalogTable table, IdSequence sequence) {
+    this.cluster = cluster;
+    this.loop = loop;
+    this.table = table;
+    this.sequence = sequence;
+  }
+
+  public static DatabaseException createExhaustedError(TableDefinition table) {
+    return SqlError.AUTO_INCREMENT_EXHAUSTED.toException(
+        "The AUTO_INCREMENT values of table '" + table.name() + "' are exhausted");
+  }
+
+  /** Returns the first of {@code count} consecutive values. Later ones can exceed the column. */
+  public void allocate(int count, Callback<Long> callback) {
+    sequence.serve(createRequest(count, List.of(), callback));
+  }
+
+  /**
+   * Keeps all routers from generating any of the positive {@code ids}, and makes this router's
+   * later values exceed them. A row with such a value may commit only after this.
+   */
+  public void claim(List<Long> ids, Callback<Long> callback) {
+    sequence.serve(createRequest(0, ids, callback));
+  }
+
+  /** Like {@link #claim}, but does nothing and returns false if that needs a round trip. */
+  public boolean tryClaim(List<Long> ids) {
+    return sequence.tryClaim(createRequest(0, ids, Callback.of(_ -> {}, _ -> {})));
+  }
+
+  /** Lets this router generate again the values above {@code highestUsed}, which no row got. */
+  public void release(long highestUsed) {
+    sequence.releaseValues(this, highestUsed);
+  }
+
+  /** Notes that a shard refused a generated value from {@code firstId} on. */
+  public void reportRefusal(long firstId) {
+    release(0);
+    sequence.invalidate(firstId);
+  }
+
+  private IdSequence.Request createRequest(int count, List<Long> ids, Callback<Long> callback) {
+    return new IdSequence.Request(this, cluster, loop, table, count, ids, callback);
+  }
+}

@@ -1,0 +1,182 @@
+package io.cellgate.sql.execution;
+
+import io.cellgate.sql.catalog.StatementIds;
+import io.cellgate.sql.program.InsertProgram;
+import io.cellgate.sql.program.InsertProgram.IdSource;
+import io.cellgate.sql.schema.TableDefinition;
+import io.cellgate.sql.type.Numbers;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives the rows of an INSERT their AUTO_INCREMENT values, in InnoDB's order: the first row that
+ * needs one takes an interval with a value for every row, and an explicit value moves the next
+ * generated one past it.
+ */
+final class InsertIds {
+  private final InsertProgram program;
+  private final TableDefinition table;
+  private final int column;
+  private final List<@Nullable Object[]> rows;
+  private final int statementRowCount;
+  private final StatementIds ids;
+
+  /** By row index. */
+  private final BitSet generatedRows = new BitSet();
+
+  /** By the index of the row that took an interval, its last value. */
+  private final NavigableMap<Integer, Long> intervalEnds = new TreeMap<>();
+
+  private List<Long> unclaimedIds = new ArrayList<>();
+  private int rowIndex;
+
+  /** The value before the next generated one. */
+  private long previousId;
+
+  private long intervalEnd;
+  private boolean passesUnusedIdsOn;
+
+  /** {@code rows} lack those of the statement's {@code statementRowCount} that follow an error. */
+  InsertIds(
+      InsertProgram program,
+      List<@Nullable Object[]> rows,
+      int statementRowCount,
+      StatementIds ids) {
+    this.program = program;
+    this.table = program.table().definition();
+    this.column = table.findAutoIncrementColumn();
+    this.rows = rows;
+    this.statementRowCount = statementRowCount;
+    this.ids = ids;
+    this.passesUnusedIdsOn = program.canSkipRows();
+  }
+
+  /** Returns true once all rows have values. Otherwise it has started an operation. */
+  boolean assignIds(StepwiseExecution execution) {
+    for (; rowIndex < rows.size(); rowIndex++) {
+      Object id = rows.get(rowIndex)[column];
+      if (id == null && previousId >= intervalEnd) {
+        if (claimExplicitIds(execution)) {
+          takeInterval(execution);
+        }
+        return false;
+      }
+      if (id == null) {
+        generatedRows.set(rowIndex);
+        if (!Numbers.isInRange(table.getColumnType(column), ++previousId)) {
+          throw StatementIds.createExhaustedError(table);
+        }
+        rows.get(rowIndex)[column] = previousId;
+      } else if (id instanceof Long explicitId && explicitId > 0) {
+        unclaimedIds.add(explicitId);
+        previousId = Math.max(previousId, explicitId);
+      }
+    }
+    // An upsert usually names existing rows, whose values need no claim. The shards tell.
+    if (!program.isPlain() && generatedRows.isEmpty()) {
+      if (!unclaimedIds.isEmpty() && ids.tryClaim(unclaimedIds)) {
+        unclaimedIds.clear();
+      }
+      return true;
+    }
+    return claimExplicitIds(execution);
+  }
+
+  IdSource getSource(int index) {
+    if (!generatedRows.get(index)) {
+      boolean isUnclaimed = !unclaimedIds.isEmpty() && getExplicitId(index) > 0;
+      return isUnclaimed ? IdSource.UNCLAIMED : IdSource.CLAIMED;
+    }
+    return passesUnusedIdsOn && generatedRows.nextSetBit(index + 1) >= 0
+        ? IdSource.GENERATED_BEFORE_OTHERS
+        : IdSource.GENERATED;
+  }
+
+  /**
+   * Gives the value of each row that was not inserted to the next row, as MySQL does. Returns
+   * whether that changed an inserted row, so that the statement must be repeated. It does so once.
+   */
+  boolean passUnusedIdsOn(InsertOutcome outcome) {
+    if (!passesUnusedIdsOn) {
+      return false;
+    }
+    passesUnusedIdsOn = false;
+    boolean changed = false;
+    Deque<Long> unusedIds = new ArrayDeque<>();
+    for (int index = 0; index < rows.size(); index++) {
+      if (generatedRows.get(index)) {
+        unusedIds.add(getId(index));
+        changed |= outcome.isInserted(index) && unusedIds.size() > 1;
+        rows.get(index)[column] =
+            outcome.isInserted(index) ? unusedIds.removeFirst() : unusedIds.getFirst();
+      } else if (outcome.isInserted(index)) {
+        long explicitId = getExplicitId(index);
+        unusedIds.removeIf(id -> id <= explicitId);
+      }
+    }
+    return changed;
+  }
+
+  /**
+   * Gives back what MySQL would not have used: the values of rows that it would not have reached or
+   * inserted.
+   */
+  void releaseUnusedIds(InsertOutcome outcome) {
+    Map.Entry<Integer, Long> interval = intervalEnds.floorEntry(outcome.getLastReachedIndex());
+    long highestUsed = interval == null ? 0 : interval.getValue();
+    for (int index = 0; index < rows.size(); index++) {
+      highestUsed = Math.max(highestUsed, outcome.isInserted(index) ? getExplicitId(index) : 0);
+    }
+    ids.release(Math.max(highestUsed, outcome.getHighestUpdatedId()));
+  }
+
+  void reportRefusal() {
+    ids.reportRefusal(getId(generatedRows.nextSetBit(0)));
+  }
+
+  /** Returns the first generated value that was inserted, or 0. */
+  long findFirstGeneratedId(InsertOutcome outcome) {
+    return generatedRows.stream()
+        .filter(outcome::isInserted)
+        .mapToLong(this::getId)
+        .findFirst()
+        .orElse(0);
+  }
+
+  /** Returns the 64 bits of a row's value. */
+  long getId(int index) {
+    return rows.get(index)[column] instanceof Number id ? id.longValue() : 0;
+  }
+
+  private long getExplicitId(int index) {
+    return !generatedRows.get(index) && rows.get(index)[column] instanceof Long id ? id : 0;
+  }
+
+  /** Returns false if it has started an operation. */
+  private boolean claimExplicitIds(StepwiseExecution execution) {
+    if (unclaimedIds.isEmpty()) {
+      return true;
+    }
+    ids.claim(unclaimedIds, execution.awaitResult(_ -> unclaimedIds = new ArrayList<>()));
+    return false;
+  }
+
+  private void takeInterval(StepwiseExecution execution) {
+    int firstIndex = intervalEnds.isEmpty() ? rowIndex : intervalEnds.firstKey();
+    int count = statementRowCount - (rowIndex - firstIndex);
+    ids.allocate(
+        count,
+        execution.awaitResult(firstId -> {
+          previousId = firstId - 1;
+          intervalEnd = previousId + Math.min(count, Long.MAX_VALUE - previousId);
+          intervalEnds.put(rowIndex, intervalEnd);
+        }));
+  }
+}

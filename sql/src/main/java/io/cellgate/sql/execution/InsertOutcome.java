@@ -1,0 +1,87 @@
+package io.cellgate.sql.execution;
+
+import io.cellgate.sql.program.InsertResult;
+import io.cellgate.sql.program.InsertResult.Action;
+import io.cellgate.sql.program.InsertResult.Conflict;
+import io.cellgate.sql.program.InsertResult.Failure;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Combines what the shards did with an INSERT's rows into what MySQL reports, row by row. */
+final class InsertOutcome {
+  private final int rowCount;
+  private final Map<Integer, Conflict> conflictsByIndex = new HashMap<>();
+  private @Nullable Failure failure;
+
+  /** {@code failure} is that of a row which the router could not compute. */
+  InsertOutcome(int rowCount, @Nullable Failure failure) {
+    this.rowCount = rowCount;
+    this.failure = failure;
+  }
+
+  void add(InsertResult result) {
+    result
+        .conflicts()
+        .forEach(conflict -> conflictsByIndex.put(conflict.rowNumber() - 1, conflict));
+    Failure other = result.failure();
+    if (other != null && (failure == null || other.rowNumber() < failure.rowNumber())) {
+      failure = other;
+    }
+  }
+
+  /** Returns the error of the first row that failed. */
+  @Nullable Failure getFailure() {
+    return failure;
+  }
+
+  int getLastReachedIndex() {
+    return (failure == null ? rowCount : failure.rowNumber()) - 1;
+  }
+
+  boolean isInserted(int index) {
+    Conflict conflict = conflictsByIndex.get(index);
+    return (failure == null || index < getLastReachedIndex())
+        && (conflict == null || conflict.action() == Action.REPLACED);
+  }
+
+  long getHighestUpdatedId() {
+    return conflictsByIndex.values().stream()
+        .filter(conflict -> conflict.action() == Action.UPDATED)
+        .mapToLong(Conflict::id)
+        .reduce(0, Math::max);
+  }
+
+  /** {@code ids} is null unless the table has a visible AUTO_INCREMENT column. */
+  StatementResult toResult(@Nullable InsertIds ids, boolean ignoresErrors) {
+    long writtenCount = rowCount;
+    long deletedCount = 0;
+    long updatedCount = 0;
+    long matchedCount = 0;
+    for (Conflict conflict : conflictsByIndex.values()) {
+      Action action = conflict.action();
+      writtenCount -= action == Action.UPDATED || action == Action.REPLACED ? 0 : 1;
+      deletedCount += conflict.deletedCount();
+      updatedCount += action == Action.UPDATED ? 1 : 0;
+      matchedCount += action == Action.IGNORED || action == Action.REPLACED ? 0 : 1;
+    }
+    long generatedId = ids == null ? 0 : ids.findFirstGeneratedId(this);
+    long insertId = generatedId;
+    if (ids != null && generatedId == 0 && writtenCount > 0) {
+      Conflict lastConflict = conflictsByIndex.get(rowCount - 1);
+      insertId = lastConflict == null ? ids.getId(rowCount - 1) : lastConflict.id();
+    }
+    StatementResult.InsertCounts counts =
+        ignoresErrors
+            ? new StatementResult.InsertCounts(
+                rowCount, rowCount - writtenCount, rowCount - writtenCount)
+            : new StatementResult.InsertCounts(
+                rowCount, deletedCount + updatedCount, deletedCount + matchedCount);
+    return new StatementResult(
+        writtenCount + deletedCount + updatedCount,
+        writtenCount + deletedCount + matchedCount,
+        insertId,
+        generatedId != 0,
+        rowCount > 1 ? counts : null);
+  }
+}

@@ -1,0 +1,174 @@
+package io.cellgate.sql.program;
+
+import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.shard.ShardView;
+import io.cellgate.sql.SqlError;
+import io.cellgate.sql.Warnings;
+import io.cellgate.sql.ast.Statement.Insert.Mode;
+import io.cellgate.sql.catalog.IdCounter;
+import io.cellgate.sql.program.InsertProgram.IdSource;
+import io.cellgate.sql.program.InsertProgram.NewRow;
+import io.cellgate.sql.program.InsertResult.Action;
+import io.cellgate.sql.schema.IndexDefinition;
+import io.cellgate.sql.schema.StoredRow;
+import io.cellgate.sql.schema.TableDefinition;
+import io.cellgate.sql.type.Row;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the rows of one call of an {@link InsertProgram}. */
+final class InsertPage {
+  private final InsertProgram program;
+  private final TableDefinition table;
+  private final ShardView view;
+  private final TableWriter writer;
+  private final @Nullable Object[] parameters;
+  private final boolean reportsFailure;
+  private final int idColumn;
+  private final List<InsertResult.Conflict> conflicts = new ArrayList<>();
+  private final List<Long> unclaimedIds = new ArrayList<>();
+  private InsertResult.@Nullable Failure failure;
+  private boolean hasUnusedId;
+
+  /** The shard's fence, or -1 until a row needs it. */
+  private long fence = -1;
+
+  InsertPage(
+      InsertProgram program,
+      ShardView view,
+      @Nullable Object[] parameters,
+      boolean reportsFailure) {
+    this.program = program;
+    this.table = program.table().definition();
+    this.view = view;
+    this.writer = new TableWriter(table, view);
+    this.parameters = parameters;
+    this.reportsFailure = reportsFailure;
+    this.idColumn = table.findAutoIncrementColumn();
+  }
+
+  /** Returns false if the row failed. */
+  boolean addRow(NewRow newRow) {
+    Warnings.setRowNumber(newRow.number());
+    try {
+      writeRow(newRow);
+      return true;
+    } catch (DatabaseException e) {
+      if (!reportsFailure || !InsertResult.isRowError(e)) {
+        throw e;
+      }
+      failure = new InsertResult.Failure(newRow.number(), e);
+      return false;
+    }
+  }
+
+  InsertResult getResult() {
+    return new InsertResult(conflicts, unclaimedIds, failure);
+  }
+
+  boolean defersCommit() {
+    return failure != null || hasUnusedId || !unclaimedIds.isEmpty();
+  }
+
+  private void writeRow(NewRow newRow) {
+    StoredRow row = readRow(newRow.rowBytes());
+    boolean isGenerated = newRow.idSource().compareTo(IdSource.GENERATED) >= 0;
+    if (isGenerated && readId(row) <= getFence()) {
+      throw createRefusedIdError(row);
+    }
+    boolean isIdNew = true;
+    int deletedCount = 0;
+    for (var duplicate = writer.findDuplicate(row);
+        duplicate != null;
+        duplicate = writer.findDuplicate(row)) {
+      StoredRow existingRow = readRow(duplicate.rowBytes());
+      isIdNew &= readId(existingRow) != readId(row);
+      if (isGenerated && !isIdNew) {
+        throw createRefusedIdError(row);
+      }
+      if (program.update() != null) {
+        updateRow(newRow, row, existingRow, program.update());
+        return;
+      }
+      if (program.mode() != Mode.REPLACE) {
+        ignoreOrThrow(writer.createDuplicateError(duplicate.index(), row));
+        addSkippedRow(newRow, Action.IGNORED, row);
+        return;
+      }
+      if (isReplacedInPlace() && Arrays.deepEquals(row.getValues(), existingRow.getValues())) {
+        return;
+      }
+      writer.deleteRow(existingRow);
+      deletedCount++;
+    }
+    writer.insertRow(row, newRow.rowBytes());
+    if (deletedCount > 0) {
+      conflicts.add(
+          new InsertResult.Conflict(newRow.number(), Action.REPLACED, deletedCount, readId(row)));
+    }
+    if (isIdNew && newRow.idSource() == IdSource.UNCLAIMED) {
+      unclaimedIds.add(readId(row));
+    }
+  }
+
+  private void updateRow(NewRow newRow, Row proposedRow, StoredRow existingRow, RowUpdate update) {
+    @Nullable Object[] oldValues = existingRow.getValues();
+    @Nullable Object[] newValues = update.computeValues(table, oldValues, proposedRow, parameters);
+    if (newValues == null) {
+      addSkippedRow(newRow, Action.UNCHANGED, existingRow);
+      return;
+    }
+    Row updatedRow = Row.of(newValues);
+    IndexDefinition violated =
+        program.isStrict() ? null : writer.findViolatedIndex(oldValues, newValues);
+    if (violated != null) {
+      Warnings.raiseWarning(writer.createDuplicateError(violated, updatedRow));
+      addSkippedRow(newRow, Action.UPDATE_IGNORED, updatedRow);
+      return;
+    }
+    writer.updateRow(oldValues, newValues);
+    addSkippedRow(newRow, Action.UPDATED, updatedRow);
+    RowUpdate.addAssignedId(table, oldValues, newValues, unclaimedIds);
+  }
+
+  private void addSkippedRow(NewRow newRow, Action action, Row finalRow) {
+    conflicts.add(new InsertResult.Conflict(newRow.number(), action, 0, readId(finalRow)));
+    hasUnusedId |= newRow.idSource() == IdSource.GENERATED_BEFORE_OTHERS;
+  }
+
+  private void ignoreOrThrow(DatabaseException duplicateError) {
+    if (program.mode() != Mode.IGNORE) {
+      throw duplicateError;
+    }
+    Warnings.raiseWarning(duplicateError);
+  }
+
+  /** MySQL overwrites a row that conflicts in the last unique key, and counts only a change. */
+  private boolean isReplacedInPlace() {
+    return table.indexes().stream().filter(index -> index.unique() && index.readable()).count()
+        == 1;
+  }
+
+  private long getFence() {
+    if (fence < 0) {
+      fence = IdCounter.readFence(view, table.id());
+    }
+    return fence;
+  }
+
+  private DatabaseException createRefusedIdError(Row row) {
+    return SqlError.GENERATED_ID_TAKEN.toException(
+        "The generated AUTO_INCREMENT value %d was already inserted explicitly; retry the statement"
+            .formatted(readId(row)));
+  }
+
+  private StoredRow readRow(byte[] rowBytes) {
+    return new StoredRow(table).reset(rowBytes);
+  }
+
+  private long readId(Row row) {
+    return idColumn >= 0 && row.getValue(idColumn) instanceof Number id ? id.longValue() : 0;
+  }
+}
