@@ -94,7 +94,7 @@ final class RocksCursor implements Cursor {
         return true;
       }
       finished = true;
-      throw database.translate(e);
+      throw database.translateReadError(e);
     }
   }
 

@@ -60,7 +60,7 @@ final class RocksDatabase implements KeyValueReader {
     try {
       return database.get(key);
     } catch (RocksDBException e) {
-      throw translate(e);
+      throw translateReadError(e);
     }
   }
 
@@ -170,7 +170,7 @@ final class RocksDatabase implements KeyValueReader {
             try {
               return database.get(readOptions, key);
             } catch (RocksDBException e) {
-              throw translate(e);
+              throw translateReadError(e);
             }
           }
 
@@ -236,7 +236,12 @@ final class RocksDatabase implements KeyValueReader {
     }
   }
 
-  RuntimeException translate(RocksDBException cause) {
+  /** A table file never changes, so whatever fails a read of one means that the file is lost. */
+  EngineCorruptedException translateReadError(RocksDBException cause) {
+    return new EngineCorruptedException("RocksDB in " + path + ": " + cause.getMessage(), cause);
+  }
+
+  private RuntimeException translate(RocksDBException cause) {
     String message = "RocksDB in " + path + ": " + cause.getMessage();
     Status status = cause.getStatus();
     return status != null && status.getCode() == Status.Code.Corruption

@@ -31,7 +31,7 @@ class CorruptedFileIT {
   private static final int ROW_COUNT = 2000;
 
   @Test
-  void corruptedLogSegmentAndCorruptedTableFileAreDetectedAndRebuilt() throws Exception {
+  void corruptedAndUnreadableFilesAreDetectedAndRebuilt() throws Exception {
     try (TestCluster cluster = TestCluster.start(1)) {
       NodeDisks disks = new NodeDisks(cluster.getConfig());
       List<String> rows = insertRows(cluster);
@@ -49,7 +49,19 @@ class CorruptedFileIT {
       cluster.kill(ID);
       NodeDisks.corruptFile(findLargestTableFile(cluster), 0.3);
       assertRebuilt(cluster, rows);
+
+      cluster.kill(ID);
+      Path directory = new DataDirectory(cluster.getConfig(), ID).getPath();
+      Files.write(directory.resolve("identity.json"), new byte[0]);
+      makeUnreadable(directory.resolve("state/engine/ACTIVE"));
+      assertRebuilt(cluster, rows);
     }
+  }
+
+  /** Reading the start of this file fails with EIO, because no process maps address 0. */
+  private static void makeUnreadable(Path file) throws IOException {
+    Files.delete(file);
+    Files.createSymbolicLink(file, Path.of("/proc/self/mem"));
   }
 
   private static List<String> insertRows(TestCluster cluster) throws SQLException {

@@ -4,8 +4,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cellgate.core.runtime.Counters;
 import io.cellgate.core.runtime.EventLoop;
+import io.cellgate.replication.LogCorruptedException;
+import io.cellgate.replication.disk.DiskErrors;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,6 +19,9 @@ public final class LogWriter {
   private static final long STALL_TIMEOUT_NANOS = MILLISECONDS.toNanos(1500);
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(200);
 
+  /** A bad block fails for ever, and a brief outage of the device does not. */
+  private static final int MAX_MEDIA_ERROR_COUNT = 25;
+
   private final EventLoop loop;
   private final EntryLog log;
   private final LogStore store;
@@ -22,6 +29,7 @@ public final class LogWriter {
   private final LongAdder syncCount;
   private final LongAdder failureCount;
   private boolean writing;
+  private int mediaErrorCount;
   private long writeStartTime;
   private String failure = "";
 
@@ -59,15 +67,21 @@ public final class LogWriter {
         () -> {
           try {
             store.write(batch);
-            return "";
+            return Optional.<IOException>empty();
           } catch (IOException error) {
-            return error.toString();
+            return Optional.of(error);
           }
         },
-        result -> finishWrite(batch, result));
+        result -> finishWrite(batch, result.orElse(null)));
   }
 
-  private void finishWrite(WriteBatch batch, String newFailure) {
+  private void finishWrite(WriteBatch batch, @Nullable IOException error) {
+    String newFailure = error == null ? "" : error.toString();
+    mediaErrorCount = DiskErrors.isMediaError(error) ? mediaErrorCount + 1 : 0;
+    if (mediaErrorCount == MAX_MEDIA_ERROR_COUNT) {
+      throw new LogCorruptedException(
+          "%d log writes in a row failed with %s".formatted(mediaErrorCount, newFailure));
+    }
     if (!newFailure.equals(failure)) {
       LOGGER.warn("Log write: {}", newFailure.isEmpty() ? "succeeded again" : newFailure);
       failure = newFailure;

@@ -36,8 +36,12 @@ final class Segment {
   private final NavigableMap<Long, Long> blockOffsets = new ConcurrentSkipListMap<>();
 
   private long nextBlockOffset;
-  private volatile long size = SegmentHeader.MAX_BYTES;
+
+  /** 0, the offset of the header, until there is another frame. */
+  private long lastFrameOffset;
+
   private long allocatedSize;
+  private volatile long size = SegmentHeader.MAX_BYTES;
   private EntryId last;
   private HardState state;
 
@@ -71,9 +75,14 @@ final class Segment {
     }
   }
 
-  /** Removes a torn frame, and syncs what a crashed process left in the page cache. */
+  /**
+   * Removes a torn frame, and syncs what a crashed process left in the page cache. It writes the
+   * last frame again, because Linux marks pages clean when their fsync fails.
+   */
   void prepareForAppends() throws IOException {
     file.truncate(size);
+    file.write(
+        lastFrameOffset, file.read(lastFrameOffset, Math.toIntExact(size - lastFrameOffset)));
     file.sync();
   }
 
@@ -99,6 +108,7 @@ final class Segment {
 
   private void recordFrame(HardState frameState, List<LogEntry> entries, int frameBytes) {
     long offset = size;
+    lastFrameOffset = offset;
     size = offset + frameBytes;
     state = frameState;
     if (!entries.isEmpty()) {

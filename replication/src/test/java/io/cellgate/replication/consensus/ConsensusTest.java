@@ -68,17 +68,19 @@ final class ConsensusTest {
     node.syncLog();
   }
 
+  private long getProofTime() {
+    return node.replica.toProofTime(node.nanoTime());
+  }
+
   private void sendAcknowledgement(long matchIndex) {
+    sendAcknowledgement(3, matchIndex, getProofTime(), RecoveryState.VERIFIED);
+  }
+
+  private void sendAcknowledgement(
+      long term, long matchIndex, long leaseTime, RecoveryState state) {
     for (int sender = 1; sender <= 2; sender++) {
       node.receive(
-          sender,
-          new Acknowledgement(
-              3,
-              matchIndex,
-              node.replica.toProofTime(node.nanoTime()),
-              new Stamp(0, 0),
-              RecoveryState.VERIFIED,
-              false));
+          sender, new Acknowledgement(term, matchIndex, leaseTime, new Stamp(0, 0), state, false));
     }
   }
 
@@ -181,5 +183,68 @@ final class ConsensusTest {
     assertThat(node.replica.isVerified()).isFalse();
     node.syncLog();
     assertThat(node.replica.isVerified()).isTrue();
+  }
+
+  @Test
+  void leaseCountsFromTheSendTimeHoweverLateTheAcknowledgement() {
+    winElection();
+    long sendTime = node.takeSent(Append.class).getLast().sendTime();
+    node.advanceMillis(730);
+    sendAcknowledgement(3, 2, sendTime, RecoveryState.VERIFIED);
+    assertThat(getCommittedIndex()).isEqualTo(2);
+    assertThat(node.consensus.hasLease()).isFalse();
+  }
+
+  @Test
+  void unverifiedFollowersGiveNoLease() {
+    winElection();
+    sendAcknowledgement(3, 2, getProofTime(), RecoveryState.UNVERIFIED);
+    assertThat(node.consensus.hasLease()).isFalse();
+  }
+
+  @Test
+  void acknowledgementOfAnEarlierTermGivesNoLease() {
+    winElection();
+    sendAcknowledgement(2, 2, getProofTime(), RecoveryState.VERIFIED);
+    assertThat(node.consensus.hasLease()).isFalse();
+  }
+
+  @Test
+  void followerDoesNotAcknowledgeThePrimaryOfAnEarlierTerm() {
+    requestVote(2, 5);
+    node.syncLog();
+    receiveLog(4, 0, 0, null);
+    assertThat(node.takeSent(Acknowledgement.class)).isEmpty();
+  }
+
+  @Test
+  void everyAppendRestartsTheTimeInWhichAFollowerDoesNotVote() {
+    receiveLog(2, 0, 0, null);
+    node.advanceMillis(700);
+    receiveLog(2, 0, 0, null);
+    node.advanceMillis(700);
+    receiveLog(2, 0, 0, null, 2);
+    node.advanceMillis(790);
+    assertVoteIsGrantedAfter(20);
+  }
+
+  @Test
+  void restartedReplicaDoesNotVoteForALease() throws IOException {
+    receiveLog(2, 0, 0, null);
+    node.syncLog();
+    node = new ScriptedReplica(directory.resolve("verified"), /* verified= */ true);
+    node.advanceMillis(790);
+    assertVoteIsGrantedAfter(20);
+  }
+
+  private void assertVoteIsGrantedAfter(long millis) {
+    requestVote(2, 3);
+    node.syncLog();
+    node.advanceMillis(millis);
+    requestVote(2, 4);
+    node.syncLog();
+    assertThat(node.takeSent(VoteResponse.class))
+        .map(VoteResponse::granted)
+        .containsExactly(false, true);
   }
 }

@@ -23,25 +23,33 @@ import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
-/** Replica 0 of five, in term 0. A test supplies its messages, its time and its fsyncs. */
+/** One replica of five. A test supplies its messages, its time and its fsyncs. */
 final class ScriptedReplica implements ConsensusHost, ReplicatedLog.Listener, EventLoop {
   final EntryLog log;
   final LocalReplica replica;
   final Consensus consensus;
   final List<Long> provenIndexes = new ArrayList<>();
-  private final List<RaftMessage> sent = new ArrayList<>();
+
+  private record Sent(int recipient, RaftMessage message) {}
+
+  private final List<Sent> sent = new ArrayList<>();
   private final LogWriter writer;
-  private final RandomGenerator random = new SplittableRandom(1);
+  private final RandomGenerator random;
   private long now;
 
   ScriptedReplica(Path directory, boolean verified) throws IOException {
+    this(directory, 0, verified);
+  }
+
+  ScriptedReplica(Path directory, int index, boolean verified) throws IOException {
+    random = new SplittableRandom(directory.getFileName().toString().hashCode());
     ReplicationOptions options = ReplicationOptions.DEFAULT;
     SegmentedLog segments =
         new SegmentedLog(new FileSystemDisk(directory), new LogIdentity(1, 0), 4096, 1);
     log = new EntryLog(segments, options, EntryId.NONE, /* createCluster= */ true);
     writer = new LogWriter(this, log, segments, new Counters(), () -> {});
     PositionClock clock = new PositionClock(() -> 0, 0);
-    replica = new LocalReplica(List.of("0", "1", "2", "3", "4"), 0, log, clock, this, this);
+    replica = new LocalReplica(List.of("0", "1", "2", "3", "4"), index, log, clock, this, this);
     if (verified) {
       replica.markVerified();
     }
@@ -65,8 +73,17 @@ final class ScriptedReplica implements ConsensusHost, ReplicatedLog.Listener, Ev
 
   /** Returns the messages of {@code type} sent since the last call, and discards the others. */
   <T extends RaftMessage> List<T> takeSent(Class<T> type) {
-    List<T> messages = sent.stream().filter(type::isInstance).map(type::cast).toList();
+    List<T> messages =
+        sent.stream().map(Sent::message).filter(type::isInstance).map(type::cast).toList();
     sent.clear();
+    return messages;
+  }
+
+  /** Removes and returns the messages sent to {@code recipient}. */
+  List<RaftMessage> takeSentTo(int recipient) {
+    List<RaftMessage> messages =
+        sent.stream().filter(item -> item.recipient() == recipient).map(Sent::message).toList();
+    sent.removeIf(item -> item.recipient() == recipient);
     return messages;
   }
 
@@ -92,7 +109,7 @@ final class ScriptedReplica implements ConsensusHost, ReplicatedLog.Listener, Ev
 
   @Override
   public void send(int peer, RaftMessage message) {
-    sent.add(message);
+    sent.add(new Sent(peer, message));
   }
 
   @Override

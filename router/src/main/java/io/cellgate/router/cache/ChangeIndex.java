@@ -19,14 +19,14 @@ final class ChangeIndex {
    * Every change of a shard above {@code start} and at or below {@code end} is in {@code
    * recentChanges} or in the index's table.
    *
-   * @param freshnessFloor the lowest cut that is fresh enough until {@code expiryNanoTime}
+   * @param freshnessFloor the lowest cut that is fresh enough until {@code expiryProofTime}
    * @param recentChanges changes above the site cut, which must not yet invalidate results at it
    */
   record Window(
       long start,
       long end,
       long freshnessFloor,
-      long expiryNanoTime,
+      long expiryProofTime,
       long recoveryEpoch,
       List<KeyChange> recentChanges) {
     /** A floor above {@code end} can still rise, when a transaction below it is resolved. */
@@ -97,7 +97,7 @@ final class ChangeIndex {
   }
 
   /** Adds the {@code changes} that a refresh fetched for the end of the shard's present window. */
-  void addChanges(int shard, Reply.Changes changes, long siteCut, long expiryNanoTime) {
+  void addChanges(int shard, Reply.Changes changes, long siteCut, long expiryProofTime) {
     Window previous = getWindow(shard);
     List<KeyChange> recentChanges = new ArrayList<>();
     for (List<KeyChange> list : List.of(changes.changes(), previous.recentChanges())) {
@@ -121,7 +121,7 @@ final class ChangeIndex {
             start,
             changes.end(),
             changes.freshnessFloor(),
-            expiryNanoTime,
+            expiryProofTime,
             changes.recoveryEpoch(),
             recentChanges);
   }

@@ -109,7 +109,7 @@ public final class ReadCache {
   private boolean hasValidProof(int shard, Window window) {
     return window.end() > 0
         && window.recoveryEpoch() >= client.getMonitor().getRoute(shard).recoveryEpoch()
-        && client.getLoop().nanoTime() - window.expiryNanoTime() < 0;
+        && client.getMonitor().getClock().getProofTime() - window.expiryProofTime() < 0;
   }
 
   private void refreshWindow(int shard) {
@@ -117,6 +117,7 @@ public final class ReadCache {
       return;
     }
     long startNanoTime = client.getLoop().nanoTime();
+    long expiryProofTime = client.getMonitor().getClock().getProofTime() + PROOF_VALIDITY_NANOS;
     long knownPosition = changes.getWindow(shard).end();
     ReplicaCall.Target target =
         new ReplicaCall.Target(client.raiseToSiteCut(1), MAX_PROOF_AGE_NANOS, startNanoTime);
@@ -128,8 +129,7 @@ public final class ReadCache {
             options -> new Request.GetChanges(options, knownPosition),
             (reply, _) -> {
               if (reply instanceof Reply.Changes fetched) {
-                changes.addChanges(
-                    shard, fetched, client.raiseToSiteCut(1), startNanoTime + PROOF_VALIDITY_NANOS);
+                changes.addChanges(shard, fetched, client.raiseToSiteCut(1), expiryProofTime);
               }
               changes.endRefresh(shard);
             })

@@ -2,6 +2,7 @@ package io.cellgate.server.config;
 
 import io.cellgate.server.CommandException;
 import io.cellgate.transport.netty.Credentials;
+import io.cellgate.transport.netty.PeerTls;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;
@@ -109,7 +110,8 @@ public final class CertificateIssuer {
         new GeneralName(Hosts.isLiteral(name) ? GeneralName.iPAddress : GeneralName.dNSName, name);
     KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
     X509v3CertificateBuilder builder =
-        createBuilder(authority.getSubject(), createName(name), keys, validity)
+        createBuilder(
+                authority.getSubject(), createName(PeerTls.toCommonName(name)), keys, validity)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
             .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))

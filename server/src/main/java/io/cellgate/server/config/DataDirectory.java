@@ -16,6 +16,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The files of one node or router.
@@ -31,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * The creation marker is outside the directory so that no backup of it brings the marker back.
  */
 public final class DataDirectory {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
   private static final int FORMAT_VERSION = 1;
   private static final int LOCK_ATTEMPT_COUNT = 20;
   private static final Path SHARED_MEMORY = Path.of("/dev/shm");
@@ -89,8 +92,10 @@ public final class DataDirectory {
             process.id(),
             process.generation());
     Path identityFile = path.resolve("identity.json");
-    Identity stored = Json.readFile(identityFile, Identity.class);
+    Identity stored = Json.readFileUnlessCorrupted(identityFile, Identity.class);
     if (stored == null) {
+      // The log names its own cluster and shard. It may be another replica's, like an old disk.
+      deleteRollbackRecord();
       DurableFiles.writeFile(identityFile, Json.formatIndented(expected));
     } else if (!stored.equals(expected)) {
       throw new CommandException(
@@ -157,6 +162,18 @@ public final class DataDirectory {
       throw new CommandException(directory + " belongs to another user");
     }
     return directory;
+  }
+
+  /**
+   * Creates {@code directory}, from {@link #createRollbackRecordDirectory}, again if it was
+   * removed.
+   */
+  public void repairRollbackRecordDirectory(Path directory) {
+    try {
+      DurableFiles.createDirectories(directory);
+    } catch (CommandException e) {
+      LOGGER.debug("Cannot create {}; a restart will be unverified", directory, e);
+    }
   }
 
   /** Deletes the rollback-detection record of a stopped node. Its next start is unverified. */

@@ -1,6 +1,7 @@
 package io.cellgate.server.config;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -8,8 +9,10 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.cellgate.node.NodeStatus;
+import io.cellgate.replication.disk.DiskErrors;
 import io.cellgate.server.CommandException;
 import io.cellgate.transport.protocol.RetainedSnapshotStatus;
+import java.io.CharConversionException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -17,9 +20,13 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The JSON dialect of all files and admin messages: snake_case, with comments allowed. */
 public final class Json {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Json.class);
+
   static final ObjectMapper MAPPER =
       JsonMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -58,6 +65,24 @@ public final class Json {
       return MAPPER.readValue(json, type);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * Like {@link #readFile}, but also returns null if the file is truncated, garbled or unreadable.
+   */
+  public static <T> @Nullable T readFileUnlessCorrupted(Path file, Class<T> type) {
+    try {
+      return readFile(file, type);
+    } catch (CommandException e) {
+      Throwable cause = e.getCause();
+      if (!(cause instanceof JacksonException
+          || cause instanceof CharConversionException
+          || DiskErrors.isMediaError(cause))) {
+        throw e;
+      }
+      LOGGER.warn("Ignoring {}, which is empty or corrupted", file);
+      return null;
     }
   }
 

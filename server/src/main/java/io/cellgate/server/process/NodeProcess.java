@@ -13,6 +13,7 @@ import io.cellgate.replication.ReplicatedLog;
 import io.cellgate.replication.ReplicationEnvironment;
 import io.cellgate.replication.ReplicationOptions;
 import io.cellgate.replication.disk.Disk;
+import io.cellgate.replication.disk.DiskErrors;
 import io.cellgate.replication.disk.FileSystemDisk;
 import io.cellgate.server.CommandException;
 import io.cellgate.server.config.ClusterConfig;
@@ -30,7 +31,6 @@ import io.cellgate.transport.netty.NettyNetwork;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -49,6 +49,7 @@ public final class NodeProcess {
   private final Path stateDirectory;
   private final Path engineDirectory;
   private final Path creationMarker;
+  private final DamagedState damagedState;
   private final PositionClock clock;
 
   private NodeProcess(ProcessContext context) {
@@ -56,6 +57,7 @@ public final class NodeProcess {
     this.stateDirectory = context.directory().getPath().resolve("state");
     this.engineDirectory = stateDirectory.resolve("engine");
     this.creationMarker = context.directory().getCreationMarker();
+    this.damagedState = new DamagedState(stateDirectory);
     this.clock = context.createClock();
   }
 
@@ -82,8 +84,7 @@ public final class NodeProcess {
             "node",
             1,
             error -> {
-              if (error instanceof LogCorruptedException
-                  || error instanceof EngineCorruptedException) {
+              if (isCorruption(error)) {
                 corruption.add(error);
               } else {
                 ProcessContext.haltProcess(error);
@@ -97,24 +98,28 @@ public final class NodeProcess {
           RocksEngine.open(
               engineDirectory, (long) context.config().getSettings().nodeCacheMebibytes() << 20);
       cause = serveUntilCorrupted(loops.getLoops().getFirst(), logDisk, engine, corruption);
-    } catch (LogCorruptedException | EngineCorruptedException e) {
+    } catch (IOException | RuntimeException e) {
+      if (!isCorruption(e)) {
+        throw e;
+      }
       cause = e;
     }
-    // One rename, before anything is closed: a crash cannot leave a log without its engine.
-    Path corruptedDirectory = stateDirectory.resolveSibling("damaged");
-    LOGGER.error(
-        "Moving corrupted data to {} and rebuilding this replica from its peers",
-        corruptedDirectory,
-        cause);
+    LOGGER.error("Rebuilding this replica from its peers, because its data is corrupted", cause);
     context.counters().getCounter("node_rebuilds_total").increment();
     DurableFiles.deleteTree(creationMarker);
-    DurableFiles.deleteTree(corruptedDirectory);
-    Files.move(stateDirectory, corruptedDirectory, StandardCopyOption.ATOMIC_MOVE);
+    // Before anything is closed, so that a crash cannot leave a log without its engine.
+    damagedState.moveAside();
     loops.close();
     if (engine != null) {
       engine.close();
     }
     DurableFiles.deleteTree(stateDirectory);
+  }
+
+  private static boolean isCorruption(Throwable error) {
+    return error instanceof LogCorruptedException
+        || error instanceof EngineCorruptedException
+        || DiskErrors.isMediaError(error);
   }
 
   private Throwable serveUntilCorrupted(
@@ -126,7 +131,8 @@ public final class NodeProcess {
     Network endpoint =
         new Multiplexer(loop, network, UnaryOperator.identity()).openEndpoint(spec.id());
     context.enablePacing(loop);
-    Disk rollbackRecord = new FileSystemDisk(context.directory().createRollbackRecordDirectory());
+    Path rollbackRecordDirectory = context.directory().createRollbackRecordDirectory();
+    Disk rollbackRecord = new FileSystemDisk(rollbackRecordDirectory);
 
     ReplicatedLog.Factory logFactory =
         RaftLog.createFactory(
@@ -161,6 +167,11 @@ public final class NodeProcess {
       }
 
       supervisor.runChecks();
+      context.directory().repairRollbackRecordDirectory(rollbackRecordDirectory);
+      if (damagedState.isAwaitingRebuild()
+          && loop.callAndWait(node::getStatus).replication().verified()) {
+        damagedState.markRebuilt();
+      }
     }
   }
 }

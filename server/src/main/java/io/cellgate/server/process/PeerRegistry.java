@@ -26,7 +26,7 @@ final class PeerRegistry {
   PeerRegistry(ClusterConfig config, DataDirectory directory) {
     file = directory.getPath().resolve("addresses.json");
     peers.putAll(config.getPeers());
-    Replacements stored = Json.readFile(file, Replacements.class);
+    Replacements stored = Json.readFileUnlessCorrupted(file, Replacements.class);
     if (stored != null) {
       stored.peers().forEach(this::mergePeer);
     }

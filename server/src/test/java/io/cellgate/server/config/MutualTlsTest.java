@@ -39,6 +39,7 @@ import org.junit.jupiter.api.io.TempDir;
 class MutualTlsTest {
   private static final String SERVER_ID = "server";
   private static final String HOST = "127.0.0.1";
+  private static final String LONG_HOST = "long-label.".repeat(21) + "example";
   private static final byte[] SECRET = "cluster secret".getBytes(UTF_8);
 
   private final BlockingQueue<String> events = new LinkedBlockingQueue<>();
@@ -133,15 +134,31 @@ class MutualTlsTest {
         .isEqualTo("refused");
   }
 
+  @Test
+  void acceptsCertificateOfALongHostNameOnlyForThatHost() throws Exception {
+    assertThat(connectFromLongHost(secrets.loadPeerTls(LONG_HOST))).isEqualTo("accepted client");
+    assertThat(connectFromLongHost(secrets.loadPeerTls(LONG_HOST + "2"))).isEqualTo("refused");
+  }
+
   private Secrets issueCertificates(String name) {
     ClusterConfig config = TestConfigs.createConfig(directory.resolve(name), 1);
     config = config.withProcess(config.getRouters().getFirst().createReplacement(HOST, 1, 0));
+    config = config.withProcess(config.getNodes().getFirst().createReplacement(LONG_HOST, 1, 0));
+    config =
+        config.withProcess(config.getNodes().getLast().createReplacement(LONG_HOST + "2", 1, 0));
     new CertificateIssuer(config).issueCertificates(Duration.ofDays(1), false);
     return config.getSecrets();
   }
 
   private String connectAsOperator(PeerTls tls) throws InterruptedException {
-    NettyNetwork client = createNetwork(Credentials.OPERATOR_ID, tls);
+    return connect(createNetwork(Credentials.OPERATOR_ID, tls));
+  }
+
+  private String connectFromLongHost(PeerTls tls) throws InterruptedException {
+    return connect(createNetwork("client", tls));
+  }
+
+  private String connect(NettyNetwork client) throws InterruptedException {
     loop.execute(
         () -> client.connect(SERVER_ID, Service.ADMIN, createHandler(() -> events.add("refused"))));
     return events.take();
@@ -153,7 +170,11 @@ class MutualTlsTest {
         new Credentials(
             1,
             id,
-            Map.of(SERVER_ID, new Peer(SERVER_ID, "a", HOST, port, 0, 0)),
+            Map.of(
+                SERVER_ID,
+                new Peer(SERVER_ID, "a", HOST, port, 0, 0),
+                "client",
+                new Peer("client", "a", LONG_HOST, 1, 0, 0)),
             SECRET,
             tls,
             InjectedLinks.createDisabled()));

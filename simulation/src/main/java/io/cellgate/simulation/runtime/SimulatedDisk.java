@@ -22,6 +22,7 @@ public final class SimulatedDisk {
   private final List<DirectoryChange> unsyncedChanges = new ArrayList<>();
   private boolean full;
   private boolean corrupted;
+  private int failingSyncCount;
 
   /** Returns the disk as {@code process} sees it. {@code syncListener} gets each durable write. */
   public Disk attach(SimulatedProcess process, Consumer<byte[]> syncListener) {
@@ -36,6 +37,11 @@ public final class SimulatedDisk {
 
   public void setFull(boolean full) {
     this.full = full;
+  }
+
+  /** Makes the next {@code count} syncs of files fail with EIO. */
+  public void failSyncs(int count) {
+    failingSyncCount = count;
   }
 
   public void losePower(RandomGenerator random) {
@@ -175,8 +181,13 @@ public final class SimulatedDisk {
       }
 
       @Override
-      public void sync() {
+      public void sync() throws IOException {
         process.beginDiskOperation();
+        if (failingSyncCount > 0) {
+          failingSyncCount--;
+          getFile().discardUnsyncedWrites();
+          throw new IOException("Input/output error");
+        }
         getFile().sync(syncListener);
       }
 

@@ -63,6 +63,13 @@ final class SimulatedFile {
     unsyncedChanges.clear();
   }
 
+  /**
+   * Fails a sync as Linux does: the writes stay in the page cache, and no later sync stores them.
+   */
+  void discardUnsyncedWrites() {
+    unsyncedChanges.removeIf(change -> change.bytes() != null);
+  }
+
   void losePower(RandomGenerator random) {
     for (Change change : unsyncedChanges) {
       if (random.nextBoolean()) {

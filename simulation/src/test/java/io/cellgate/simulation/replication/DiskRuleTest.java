@@ -155,6 +155,33 @@ final class DiskRuleTest {
   }
 
   @Test
+  void entryWhoseSyncFailedBeforeARestartSurvivesAPowerLoss() {
+    SimulatedReplica replica = shard.getReplica(2);
+    shard.getReplicas(3, 4).forEach(SimulatedReplica::kill);
+    shard.runFor(100);
+    replica.disk.failSyncs(1);
+    EntryId entry = shard.write(shard.getReplica(0), 100);
+    shard.waitUntil(
+        "the failure", () -> replica.getCounter("replication_log_write_failures_total") == 1);
+    replica.restart();
+    shard.waitUntil("the commit", () -> shard.invariants.isCommitted(entry));
+
+    replica.powerOff();
+    replica.start();
+    assertThat(replica.log.getStatus().lastIndex()).isGreaterThanOrEqualTo(entry.index());
+  }
+
+  @Test
+  void replicaWhoseSyncsKeepFailingRebuilds() {
+    SimulatedReplica primary = shard.getReplica(0);
+    shard.corruptionExpected = true;
+    primary.disk.failSyncs(Integer.MAX_VALUE);
+    shard.waitUntil("another primary", () -> shard.getPrimaryIndex() > 0);
+    shard.waitUntil("the rebuild", () -> primary.rebuildCount == 1);
+    shard.waitUntilHealthy();
+  }
+
+  @Test
   void fullDiskStopsAcknowledgingUntilSpaceReturns() {
     SimulatedReplica full = shard.getReplica(2);
     shard.getReplicas(3, 4).forEach(SimulatedReplica::kill);

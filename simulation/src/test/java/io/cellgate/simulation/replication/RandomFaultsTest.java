@@ -102,6 +102,7 @@ final class RandomFaultsTest {
           this::backUpOrRestore,
           this::corruptFile,
           this::fillDisk,
+          this::failSync,
           this::slowDisk,
           this::pause,
           this::stall,
@@ -150,6 +151,7 @@ final class RandomFaultsTest {
       undoLater(() -> {
         if (!replica.isAlive()) {
           replica.disk.setFull(false);
+          replica.disk.failSyncs(0);
           replica.start();
         }
       });
@@ -182,6 +184,14 @@ final class RandomFaultsTest {
       SimulatedDisk disk = replica.disk;
       disk.setFull(true);
       undoLater(() -> disk.setFull(false));
+    }
+
+    private void failSync(SimulatedReplica replica) {
+      if (replica.isAlive()) {
+        replica.disk.failSyncs(1);
+        shard.runFor(random.nextInt(100));
+        stopAndRestart(replica, SimulatedReplica::kill);
+      }
     }
 
     private void slowDisk(SimulatedReplica replica) {

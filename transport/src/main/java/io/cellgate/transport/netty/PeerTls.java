@@ -1,11 +1,16 @@
 package io.cellgate.transport.netty;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.security.cert.X509Certificate;
+import java.util.HexFormat;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import javax.naming.InvalidNameException;
@@ -19,6 +24,7 @@ import javax.net.ssl.SSLPeerUnverifiedException;
  */
 public record PeerTls(SslContext clientContext, SslContext serverContext) {
   private static final String PROTOCOL = "TLSv1.3";
+  private static final int MAX_COMMON_NAME_LENGTH = 64;
 
   /**
    * A restart brings many handshakes at once, each with tens of milliseconds of cryptography. On
@@ -26,6 +32,20 @@ public record PeerTls(SslContext clientContext, SslContext serverContext) {
    */
   private static final Executor HANDSHAKE_EXECUTOR =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("tls").daemon().factory());
+
+  /** Returns {@code host}, or its SHA-256 in hex if it is too long for a common name. */
+  public static String toCommonName(String host) {
+    if (host.length() <= MAX_COMMON_NAME_LENGTH) {
+      return host;
+    }
+    try {
+      // No host has this name, since a label has at most 63 characters.
+      return HexFormat.of()
+          .formatHex(MessageDigest.getInstance("SHA-256").digest(host.getBytes(UTF_8)));
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("this JVM lacks SHA-256", e);
+    }
+  }
 
   /** Loads PEM files. */
   public static PeerTls load(Path authorityFile, Path certificateFile, Path keyFile)
@@ -54,8 +74,9 @@ public record PeerTls(SslContext clientContext, SslContext serverContext) {
     return clientContext.newHandler(allocator, peer.host(), peer.port(), HANDSHAKE_EXECUTOR);
   }
 
-  /** Returns whether the verified peer certificate of {@code handler} has {@code commonName}. */
-  static boolean hasCommonName(SslHandler handler, String commonName) {
+  /** Returns whether the verified peer certificate of {@code handler} is for {@code host}. */
+  static boolean hasCommonName(SslHandler handler, String host) {
+    String commonName = toCommonName(host);
     try {
       X509Certificate certificate =
           (X509Certificate) handler.engine().getSession().getPeerCertificates()[0];

@@ -1,0 +1,29 @@
+package io.cellgate.replication.disk;
+
+import java.io.IOException;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells damaged files from errors of the environment, such as a full disk or a missing permission.
+ */
+public final class DiskErrors {
+  /**
+   * EIO, EBADMSG, EUCLEAN and ENODATA. Neither the JDK nor RocksDB exposes errno. Any other error
+   * can strike all replicas at once with their data intact, so it must not make them discard it.
+   */
+  private static final Pattern MEDIA_ERROR =
+      Pattern.compile(
+          "Input/output error|I/O error|Bad message|Structure needs cleaning|No data available");
+
+  private DiskErrors() {}
+
+  /** Returns whether {@code error} or a cause reports that the device cannot read or write data. */
+  public static boolean isMediaError(@Nullable Throwable error) {
+    if (error == null) {
+      return false;
+    }
+    return (error instanceof IOException && MEDIA_ERROR.matcher(error.toString()).find())
+        || isMediaError(error.getCause());
+  }
+}

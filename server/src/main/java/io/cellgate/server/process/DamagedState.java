@@ -1,0 +1,56 @@
+package io.cellgate.server.process;
+
+import io.cellgate.server.config.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a replica's corrupted log and engine in the directory {@code damaged}. If a disk fault
+ * strikes several replicas, these are the only copies, so only a verified replica's data replaces
+ * them.
+ */
+final class DamagedState {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DamagedState.class);
+
+  private final Path stateDirectory;
+  private final Path damagedDirectory;
+  private final Path discardedDirectory;
+  private final Path rebuiltMarker;
+  private boolean awaitingRebuild;
+
+  DamagedState(Path stateDirectory) {
+    this.stateDirectory = stateDirectory;
+    this.damagedDirectory = stateDirectory.resolveSibling("damaged");
+    this.discardedDirectory = stateDirectory.resolveSibling("discarded");
+    this.rebuiltMarker = stateDirectory.resolveSibling("damaged.rebuilt");
+    this.awaitingRebuild = Files.exists(damagedDirectory) && !Files.exists(rebuiltMarker);
+  }
+
+  /** Removes the state directory with one rename. */
+  void moveAside() throws IOException {
+    Path target = awaitingRebuild ? discardedDirectory : damagedDirectory;
+    LOGGER.warn("Moving the corrupted data to {}", target);
+    DurableFiles.deleteTree(target);
+    DurableFiles.deleteTree(rebuiltMarker);
+    Files.move(stateDirectory, target, StandardCopyOption.ATOMIC_MOVE);
+    awaitingRebuild = true;
+  }
+
+  boolean isAwaitingRebuild() {
+    return awaitingRebuild;
+  }
+
+  void markRebuilt() {
+    awaitingRebuild = false;
+    DurableFiles.deleteTree(discardedDirectory);
+    try {
+      Files.write(rebuiltMarker, new byte[0]);
+    } catch (IOException e) {
+      LOGGER.warn("Cannot write {}; the next start tries again", rebuiltMarker, e);
+    }
+  }
+}
