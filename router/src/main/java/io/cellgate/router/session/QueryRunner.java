@@ -16,7 +16,6 @@ import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.Select;
 import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.catalog.Catalog;
-import io.cellgate.sql.catalog.CatalogCache;
 import io.cellgate.sql.execution.Execution;
 import io.cellgate.sql.execution.ExecutionContext;
 import io.cellgate.sql.execution.RowSink;
@@ -24,7 +23,6 @@ import io.cellgate.sql.execution.StatementResult;
 import io.cellgate.sql.plan.Plan;
 import java.time.Duration;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +42,7 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
 
   private final SessionState state;
   private final TransactionState transaction;
+  private final CatalogChecks catalogChecks;
   private final Responder responder;
   private final ResponseWriter responses;
 
@@ -53,6 +52,11 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
   private @Nullable Object[] parameters = NO_PARAMETERS;
   private int attemptCount;
   private long catalogGeneration;
+
+  /** Whether the catalog was read for this statement, so that it needs no check by a shard. */
+  private boolean isCatalogChecked;
+
+  private @Nullable Plan plan;
   private ResultColumns columns = ResultColumns.NONE;
   private @Nullable Execution execution;
   private boolean usesShards;
@@ -65,6 +69,7 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
   QueryRunner(SessionState state, Responder responder) {
     this.state = state;
     this.transaction = state.transaction;
+    this.catalogChecks = transaction.catalogChecks;
     this.responder = responder;
     this.responses = state.connection.getResponses();
   }
@@ -73,6 +78,7 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
     template = statement;
     parameters = values;
     attemptCount = 0;
+    isCatalogChecked = false;
     hasSentRows = false;
     interruption = null;
     isSessionClosed = false;
@@ -81,7 +87,7 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
       timer = state.loop.loop.schedule(timeoutNanos, () -> interruptAfterTimeout(timeoutNanos));
     }
     if (statement.needsCurrentCatalog()) {
-      refreshCatalog(_ -> true, _ -> startAttempt());
+      catalogChecks.readNewestCatalog(continueWithCatalog(_ -> startAttempt()));
     } else {
       startAttempt();
     }
@@ -127,6 +133,9 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
 
   @Override
   public void writeRow(byte[] buffer, int offset, int length) {
+    if (!isCatalogChecked && hasSkippedShards()) {
+      return; // onSuccess runs the statement again.
+    }
     beginResultSet();
     responses.writeRow(columns, buffer, offset, length);
   }
@@ -139,7 +148,17 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
 
   @Override
   public void onSuccess(StatementResult result) {
+    if (hasSkippedShards()) {
+      transaction.closeUnusedSession();
+      if (!isCatalogChecked) {
+        execution = null;
+        catalogChecks.readCatalog(
+            requireNonNull(template).getStatement(), continueWithCatalog(_ -> startAttempt()));
+        return;
+      }
+    }
     if (usesShards) {
+      catalogChecks.recordUsedTables(requireNonNull(plan));
       transaction.finishStatement();
     }
     Statement statement = requireNonNull(template).getStatement();
@@ -166,6 +185,7 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
 
   @Override
   public void onFailure(DatabaseException failure) {
+    boolean isFromRouter = execution == null || !execution.hasSentRequests();
     execution = null;
     DatabaseException error =
         interruption != null && failure.hasCode(ClusterError.INTERRUPTED) ? interruption : failure;
@@ -176,20 +196,22 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
     } else if ((isRestartable && error.hasCode(ClusterError.CONFLICT))
         || error.hasCode(SqlError.GENERATED_ID_TAKEN)) {
       retryStatement();
-    } else if (CatalogCache.isStaleCatalogError(error)) {
+    } else if (error.hasCode(ClusterError.SCHEMA_CHANGED) && isRestartable) {
       // A new session can reach the catalog's position even if the catalog is unchanged.
-      boolean isRetriedAnyway = isRestartable && error.hasCode(ClusterError.SCHEMA_CHANGED);
-      Predicate<Catalog> isRetried =
-          catalog -> isRetriedAnyway || catalog.getGeneration() != catalogGeneration;
-      refreshCatalog(
-          isRetried,
-          catalog -> {
-            if (isRetried.test(catalog)) {
-              retryStatement();
-            } else {
+      catalogChecks.readNewestCatalog(continueWithCatalog(_ -> retryStatement()));
+    } else if (error.hasCode(ClusterError.SCHEMA_CHANGED)
+        || (isFromRouter && mayResultFromOldCatalog(error))) {
+      catalogChecks.readCatalogAfterError(
+          requireNonNull(template).getStatement(),
+          error,
+          catalogGeneration,
+          continueWithCatalog(catalog -> {
+            if (catalog.getGeneration() == catalogGeneration) {
               sendError(error);
+            } else {
+              retryStatement();
             }
-          });
+          }));
     } else {
       sendError(error);
     }
@@ -220,6 +242,8 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
     Catalog catalog = transaction.getCatalog();
     catalogGeneration = catalog.getGeneration();
     CompiledPlan compiled = requireNonNull(template).getPlan(catalog, parameters, state);
+    plan = compiled.plan();
+    catalogChecks.checkUsedTables(plan);
     columns = compiled.columns();
     Plan.Access access = compiled.plan().getAccess();
     ShardSession session =
@@ -235,10 +259,24 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
     responder.runGuarded(this::startAttempt);
   }
 
-  private void refreshCatalog(Predicate<Catalog> isSufficient, Consumer<Catalog> next) {
-    transaction.refreshCatalog(
-        isSufficient,
-        Callback.of(catalog -> responder.runGuarded(() -> next.accept(catalog)), this::sendError));
+  /** Returns whether the statement is on stored tables, but has needed no shard so far. */
+  private boolean hasSkippedShards() {
+    return usesShards && !requireNonNull(execution).hasSentRequests();
+  }
+
+  private boolean mayResultFromOldCatalog(DatabaseException error) {
+    return interruption == null
+        && CatalogChecks.isStatementError(error)
+        && CatalogChecks.dependsOnCatalog(requireNonNull(template).getStatement());
+  }
+
+  private Callback<Catalog> continueWithCatalog(Consumer<Catalog> next) {
+    return Callback.of(
+        catalog -> {
+          isCatalogChecked = true;
+          responder.runGuarded(() -> next.accept(catalog));
+        },
+        this::sendError);
   }
 
   /** Waits for the first row, so that the statement can be retried until then. */
@@ -256,6 +294,7 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
 
   private void clearStatement() {
     template = null;
+    plan = null;
     parameters = NO_PARAMETERS;
     execution = null;
     isPaused = false;

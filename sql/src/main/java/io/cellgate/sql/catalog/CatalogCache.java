@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
-import io.cellgate.core.error.ErrorCode;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.runtime.EventLoop;
@@ -14,7 +13,6 @@ import io.cellgate.core.shard.Cluster;
 import io.cellgate.core.shard.CutOptions;
 import io.cellgate.core.shard.ShardSession;
 import io.cellgate.core.shard.TransactionOptions;
-import io.cellgate.sql.SqlError;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -30,27 +28,10 @@ public final class CatalogCache {
   private static final long REFRESH_TIMEOUT_NANOS = SECONDS.toNanos(5);
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
   private static final int MAX_REPLICA_ATTEMPTS = 3;
-  private static final List<ErrorCode> STALE_CATALOG_ERRORS =
-      List.of(
-          ClusterError.SCHEMA_CHANGED,
-          SqlError.UNKNOWN_DATABASE,
-          SqlError.UNKNOWN_TABLE,
-          SqlError.UNKNOWN_COLUMN,
-          SqlError.UNKNOWN_INDEX,
-          SqlError.VALUE_COUNT_MISMATCH,
-          SqlError.NO_DEFAULT,
-          SqlError.NULL_NOT_ALLOWED,
-          SqlError.DATA_TOO_LONG,
-          SqlError.DATA_TRUNCATED,
-          SqlError.COLUMN_OUT_OF_RANGE);
+
   private static final CutOptions SITE_CUT = new CutOptions(0, Cluster.MAX_STALENESS_NANOS);
 
   private final AtomicReference<Catalog> catalog = new AtomicReference<>(Catalog.createInitial());
-
-  /** Returns whether a newer catalog could make the statement that threw {@code error} succeed. */
-  public static boolean isStaleCatalogError(DatabaseException error) {
-    return STALE_CATALOG_ERRORS.stream().anyMatch(error::hasCode);
-  }
 
   public Catalog getCatalog() {
     return requireNonNull(catalog.get());

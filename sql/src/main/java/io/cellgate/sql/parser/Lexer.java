@@ -11,7 +11,7 @@ import io.cellgate.sql.SqlError;
  */
 final class Lexer {
   /** The highest version whose comments run. Six-digit versions are MariaDB's and are higher. */
-  private static final int MAX_COMMENT_VERSION = 80099;
+  private static final int MAX_COMMENT_VERSION = 80402;
 
   private static final int MAX_ERROR_CONTEXT_BYTES = 80;
   private static final boolean[] WORD_BYTES = new boolean[256];

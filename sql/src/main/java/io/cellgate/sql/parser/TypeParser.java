@@ -62,7 +62,8 @@ final class TypeParser {
     if (tokens.acceptAny("BOOL", "BOOLEAN")) {
       return new TypeName("TINYINT", List.of(1), List.of(), false, null, null);
     }
-    tokens.accept("NATIONAL");
+    boolean isNational =
+        tokens.accept("NATIONAL") || tokens.isAt("NCHAR") || tokens.isAt("NVARCHAR");
     String name = parseName(COLUMN_TYPES);
     if (name.equals("CHAR") && tokens.accept("VARYING")) {
       name = "VARCHAR";
@@ -73,7 +74,7 @@ final class TypeParser {
             : List.of();
     List<Integer> arguments = parseArguments();
     boolean unsigned = !tokens.accept("SIGNED") && tokens.accept("UNSIGNED");
-    String characterSet = parseCharacterSet();
+    String characterSet = isNational ? "utf8mb3" : parseCharacterSet();
     return new TypeName(
         name,
         arguments,
