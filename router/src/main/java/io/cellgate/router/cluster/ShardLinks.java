@@ -62,9 +62,9 @@ public final class ShardLinks {
    * do not show that, since its site's tracker may be down.
    */
   @Nullable NodeLink findResponsivePrimary() {
-    return monitor.isInFailover(shard) && !monitor.getRoute(shard).hasResponsivePrimary()
-        ? null
-        : findPrimary();
+    NodeLink primary = findPrimary();
+    boolean isLost = monitor.isInFailover(shard) && !monitor.getRoute(shard).hasResponsivePrimary();
+    return primary == null || primary.isBackingOff() || isLost ? null : primary;
   }
 
   Rank getRank(int replicaIndex, long position) {

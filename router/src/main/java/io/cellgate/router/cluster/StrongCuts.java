@@ -24,7 +24,7 @@ public final class StrongCuts {
   /** A round ends without the shards that have not answered by then. */
   private static final long ROUND_TIMEOUT_NANOS = MILLISECONDS.toNanos(600);
 
-  private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(20);
+  private static final long RETRY_INTERVAL_NANOS = MILLISECONDS.toNanos(40);
   private static final long MIN_REQUEST_INTERVAL_NANOS = MILLISECONDS.toNanos(2);
 
   /** Limits a loop's rounds to all shards to 5,000 requests per second. */
@@ -53,10 +53,19 @@ public final class StrongCuts {
     }
   }
 
-  /** Starts a round to {@code shards}, which are distinct and at least one. */
+  /** Starts a round to {@code shards}, which are distinct. */
   public void startRound(Collection<Integer> shards, Consumer<StrongCut> callback) {
-    Round round = new Round(shards.size(), callback);
-    shards.forEach(shard -> queues.get(shard).addRound(round));
+    // In a site loss many shards are missing, and they must not each cost a task per round.
+    List<Integer> reachable =
+        shards.stream()
+            .filter(shard -> client.getLinks(shard).findResponsivePrimary() != null)
+            .toList();
+    if (reachable.isEmpty()) {
+      loop.execute(() -> callback.accept(createCut(Map.of())));
+      return;
+    }
+    Round round = new Round(reachable.size(), callback);
+    reachable.forEach(shard -> queues.get(shard).addRound(round));
   }
 
   /**
@@ -88,7 +97,9 @@ public final class StrongCuts {
           merged.putAll(cut.limitByShard());
           askMissingShards(missing, merged, deadlineNanoTime, callback);
         };
-    loop.schedule(RETRY_DELAY_NANOS, () -> startRound(missing, onCut));
+    // Aligned, so that the retries of all callers share their requests.
+    long delayNanos = RETRY_INTERVAL_NANOS - Math.floorMod(loop.nanoTime(), RETRY_INTERVAL_NANOS);
+    loop.schedule(delayNanos, () -> startRound(missing, onCut));
   }
 
   private void startFullRound() {

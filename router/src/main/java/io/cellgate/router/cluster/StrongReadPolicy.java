@@ -35,7 +35,7 @@ final class StrongReadPolicy implements CutPolicy {
           result.limitByShard().forEach(limitByShard::putIfAbsent);
           callback.accept(result.position());
         };
-    if (scope == Scope.CLUSTER || requests.isEmpty()) {
+    if (scope == Scope.CLUSTER) {
       strongCuts.startRound(onCut);
     } else {
       strongCuts.startRound(requests.stream().map(ShardRequest::shard).distinct().toList(), onCut);

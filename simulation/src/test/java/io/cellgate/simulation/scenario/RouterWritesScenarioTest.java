@@ -1,19 +1,15 @@
 package io.cellgate.simulation.scenario;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.router.routing.ClusterMonitor;
-import io.cellgate.simulation.cluster.SimulatedCluster;
-import io.cellgate.simulation.runtime.Machine;
 import io.cellgate.simulation.workload.Operation.Kind;
 import io.cellgate.simulation.workload.Row;
 import io.cellgate.simulation.workload.SessionPlan;
 import io.cellgate.simulation.workload.SessionPlan.Mode;
 import io.cellgate.simulation.workload.SessionRecord;
 import io.cellgate.simulation.workload.Statement;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -21,38 +17,49 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A read without a token sees the writes that its router has acknowledged. */
 final class RouterWritesScenarioTest extends Scenario {
+  private static final Row OTHER_ROW = new Row(0, 2);
+
   @ParameterizedTest
   @EnumSource(names = {"GET", "SCAN"})
   void readSeesEachWriteAtOnceWhileTheSiteCutIsBehind(Kind kind) {
-    delayReports();
+    holdSiteCutBack();
     for (int writeCount = 1; writeCount <= 10; writeCount++) {
-      run("a", writeCount % 2 == 0 ? planWrite(X) : planWrite(X, Y));
+      run("a", planWrite(X));
       assertThat(countSeenWrites(run("a", SessionPlan.create(Mode.CUT, Statement.create(kind, X)))))
           .containsExactly(writeCount);
     }
   }
 
   @Test
+  void readSeesEachCrossShardWriteAtOnce() {
+    for (int writeCount = 1; writeCount <= 10; writeCount++) {
+      run("a", planWrite(X, Y));
+      assertThat(countSeenWrites(run("a", planRead(Mode.CUT, Y)))).containsExactly(writeCount);
+    }
+  }
+
+  @Test
   void readOfOtherKeysStaysAtTheSiteCut() {
+    holdSiteCutBack();
     long position = run("a", planWrite(X)).getPosition();
 
-    assertThat(run("a", planRead(Mode.CUT, new Row(0, 2), Y)).getPosition()).isLessThan(position);
+    assertThat(run("a", planRead(Mode.CUT, OTHER_ROW)).getPosition()).isLessThan(position);
   }
 
   @Test
   void transactionCoversWritesThatItsFirstStatementDoesNotTouch() {
+    holdSiteCutBack();
     run("a", planWrite(X));
     SessionPlan plan =
-        SessionPlan.create(Mode.CUT, Statement.create(Kind.GET, Y), Statement.create(Kind.GET, X));
+        SessionPlan.create(
+            Mode.CUT, Statement.create(Kind.GET, OTHER_ROW), Statement.create(Kind.GET, X));
 
     assertThat(countSeenWrites(run("a", plan))).containsExactly(0, 1);
   }
 
   @Test
   void restartedRouterSeesItsEarlierWrites() {
-    // The site cut then stays below the write, although its own shard has closed it.
-    cluster.getReplicas(1).forEach(replica -> delayApply(replica, 2));
-    runForMillis(1000);
+    holdSiteCutBack();
     run("a", planWrite(X));
     getRouter("a").crash();
     getRouter("a").start();
@@ -130,11 +137,9 @@ final class RouterWritesScenarioTest extends Scenario {
     return getRouter(site).findGateway().cluster().getMonitor();
   }
 
-  private void delayReports() {
-    Set<Machine> routers = SimulatedCluster.getMachines(cluster.getRouters());
-    addFault(
-        cluster
-            .getNetwork()
-            .delay((_, receiver) -> routers.contains(receiver), MILLISECONDS.toNanos(50)));
+  /** Keeps the site cut below new writes of shard 0, although that shard has closed them. */
+  private void holdSiteCutBack() {
+    cluster.getReplicas(1).forEach(replica -> delayApply(replica, 2));
+    runForMillis(3000);
   }
 }
