@@ -180,7 +180,11 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
     if (statement instanceof Statement.Update) {
       state.diagnostics.setFoundRows(result.matchedRows());
     }
-    responder.sendOk(rowCount, result.lastInsertId(), "");
+    long warningCount = state.getWarnings().getCount();
+    responder.sendOk(
+        rowCount,
+        result.lastInsertId(),
+        result.formatInfo(statement, state.connection.reportsFoundRows(), warningCount));
   }
 
   @Override

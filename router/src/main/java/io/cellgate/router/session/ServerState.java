@@ -44,6 +44,7 @@ final class ServerState {
     rootAccount = new Account(Account.ROOT_USER, 0, options.rootPassword(), AccessLevel.ADMIN);
     loops =
         sqlLoops.stream().map(loop -> new LoopState(loop, options.clusterId(), catalogs)).toList();
+    loops.getFirst().cluster.addDataLossListener(allocator::invalidateRanges);
     counters = new SessionCounters(processCounters);
     defaultSettings = new SessionSettings(new SystemVariables(options));
     SessionLimits limits = options.limits();

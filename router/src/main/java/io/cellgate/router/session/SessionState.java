@@ -199,7 +199,8 @@ public final class SessionState implements StatementEnvironment, VariableReader 
     return changes;
   }
 
-  void setLastInsertId(long id) {
+  @Override
+  public void setLastInsertId(long id) {
     lastInsertId = id;
   }
 

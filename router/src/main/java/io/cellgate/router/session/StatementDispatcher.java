@@ -13,6 +13,7 @@ import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.catalog.Account;
 import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.DdlExecutor;
+import io.cellgate.sql.metadata.MetadataQueries;
 import io.cellgate.sql.type.Numbers;
 import io.cellgate.sql.type.ValueBudget;
 import java.util.List;
@@ -60,6 +61,10 @@ final class StatementDispatcher {
         case SessionStatement session ->
             state.getWarnings().runCollecting(() -> executeSessionStatement(session, parameters));
         case DdlStatement ddl -> commitAndRun(() -> authorizeDdl(ddl, template.getDatabase()));
+        case Statement query when MetadataQueries.showsNextIds(query, template.getDatabase()) ->
+            new AutoIncrementStatements(state, responder)
+                .rewriteMetadataQuery(
+                    query, template.getDatabase(), select -> queries.run(select, parameters));
         default -> queries.run(template, parameters);
       }
     });
@@ -207,7 +212,8 @@ final class StatementDispatcher {
               && drop.name().equals(state.getDatabase())) {
             state.setDatabase(null);
           }
-          responder.sendOk();
+          new AutoIncrementStatements(state, responder)
+              .completeReset(statement, database, responder::sendOk);
         };
     runningDdl =
         new DdlExecutor(state.loop.cluster, state.loop.loop, state.server.catalogs)

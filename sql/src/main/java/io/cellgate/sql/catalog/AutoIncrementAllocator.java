@@ -55,15 +55,22 @@ public final class AutoIncrementAllocator {
   }
 
   /**
-   * Returns, by table id, a value above all that {@code tables} had used at a cut at or above
-   * {@code minPosition}. It is exact if this router has reserved the highest range.
+   * Returns {@code catalog} with an AUTO_INCREMENT option for each of {@code shownTables} that is
+   * above all values used at a cut at or above {@code minPosition}. It is the next value if this
+   * router has the highest range.
    */
   public void readNextIds(
       Cluster cluster,
       Catalog catalog,
-      List<TableDefinition> tables,
+      List<TableDefinition> shownTables,
       long minPosition,
-      Callback<Map<Long, Long>> callback) {
+      Callback<Catalog> callback) {
+    List<TableDefinition> tables =
+        shownTables.stream().filter(table -> table.findAutoIncrementColumn() >= 0).toList();
+    if (tables.isEmpty()) {
+      callback.onSuccess(catalog);
+      return;
+    }
     long position = Math.max(minPosition, catalog.getPosition());
     ShardSession session = cluster.openCut(new CutOptions(position, Cluster.MAX_STALENESS_NANOS));
     Consumer<List<Page>> respond =
@@ -79,7 +86,7 @@ public final class AutoIncrementAllocator {
                 table.id(),
                 Math.max(IdCounter.getSuccessor(used), catalog.getAutoIncrementStart(table)));
           }
-          callback.onSuccess(nextIds);
+          callback.onSuccess(catalog.withAutoIncrementStarts(nextIds));
         };
     session.execute(
         tables.stream()

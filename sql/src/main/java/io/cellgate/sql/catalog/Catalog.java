@@ -118,6 +118,17 @@ public final class Catalog {
     return requireNonNull(findTableById(table.id())).autoIncrementStart();
   }
 
+  /** Returns a copy, only for display, whose tables have the given AUTO_INCREMENT options by id. */
+  Catalog withAutoIncrementStarts(Map<Long, Long> starts) {
+    CatalogObjects copy = copyObjects();
+    starts.forEach((id, start) -> {
+      CatalogTable table = requireNonNull(findTableById(id));
+      copy.tables.put(
+          id, new CatalogTable(table.definition(), table.version(), table.nextIndexId(), start));
+    });
+    return new Catalog(generation, position, copy);
+  }
+
   public @Nullable Account findAccount(String user) {
     return objects.accounts.get(user);
   }

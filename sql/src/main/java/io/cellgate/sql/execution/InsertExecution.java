@@ -104,6 +104,9 @@ final class InsertExecution extends WriteExecution {
     if (failure == null) {
       return result;
     }
+    if (result.idGenerated()) {
+      context.environment().setLastInsertId(result.lastInsertId());
+    }
     throw failure.error();
   }
 

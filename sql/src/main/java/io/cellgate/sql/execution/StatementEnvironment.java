@@ -22,6 +22,8 @@ public interface StatementEnvironment {
 
   @Nullable Object getSessionValue(SessionValue value);
 
+  void setLastInsertId(long id);
+
   /** Returns the row limit of a SELECT without LIMIT, or {@link Long#MAX_VALUE}. */
   long getSelectLimit();
 

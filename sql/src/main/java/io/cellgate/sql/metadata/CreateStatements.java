@@ -43,7 +43,8 @@ final class CreateStatements {
         new StringBuilder(
             "CREATE TABLE %s (\n  %s\n) ENGINE=%s"
                 .formatted(quoteIdentifier(table.name()), elements, SchemaTables.ENGINE));
-    if (autoIncrementStart > 1) {
+    if (autoIncrementStart > 1
+        && table.findAutoIncrementColumn() >= RowIdColumn.getFirstVisibleColumn(table)) {
       text.append(" AUTO_INCREMENT=").append(autoIncrementStart);
     }
     text.append(" DEFAULT CHARSET=")

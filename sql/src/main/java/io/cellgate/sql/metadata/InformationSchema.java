@@ -68,7 +68,7 @@ final class InformationSchema {
   static {
     EMPTY_TABLES.forEach((name, columns) -> TABLES.put(name, _ -> new MetadataTable(columns)));
     TABLES.put("SCHEMATA", InformationSchema::describeDatabases);
-    TABLES.put("TABLES", catalog -> SchemaTables.describeTables(getAllTables(catalog)));
+    TABLES.put("TABLES", catalog -> SchemaTables.describeTables(catalog, getAllTables(catalog)));
     TABLES.put("COLUMNS", catalog -> SchemaTables.describeColumns(getAllTables(catalog)));
     TABLES.put("STATISTICS", catalog -> SchemaTables.describeIndexes(getAllTables(catalog)));
     TABLES.put(
@@ -161,7 +161,7 @@ final class InformationSchema {
     return result;
   }
 
-  private static List<TableDefinition> getAllTables(Catalog catalog) {
+  static List<TableDefinition> getAllTables(Catalog catalog) {
     return catalog.getDatabases().stream()
         .flatMap(database -> catalog.getTables(database.name()).stream())
         .toList();

@@ -8,6 +8,7 @@ import io.cellgate.sql.ast.ShowStatement;
 import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.ast.TableSource;
 import io.cellgate.sql.catalog.Catalog;
+import io.cellgate.sql.schema.TableDefinition;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,27 @@ public final class MetadataQueries {
     return statement instanceof ShowStatement
         || (statement instanceof Select select
             && readsInformationSchema(select.from(), currentDatabase));
+  }
+
+  /** Returns whether the result has the next AUTO_INCREMENT values of {@link #findShownTables}. */
+  public static boolean showsNextIds(Statement statement, @Nullable String currentDatabase) {
+    return switch (statement) {
+      case ShowStatement show ->
+          show.subject() == ShowStatement.Subject.CREATE_TABLE
+              || show.subject() == ShowStatement.Subject.TABLE_STATUS;
+      case Select select -> readsTableList(select.from(), currentDatabase);
+      default -> false;
+    };
+  }
+
+  public static List<TableDefinition> findShownTables(
+      Statement statement, Catalog catalog, @Nullable String currentDatabase) {
+    if (!(statement instanceof ShowStatement show)) {
+      return InformationSchema.getAllTables(catalog);
+    }
+    return catalog.getTables(Catalog.resolveDatabaseName(show.database(), currentDatabase)).stream()
+        .filter(table -> show.name() == null || table.name().equals(show.name()))
+        .toList();
   }
 
   /** Rewrites a statement for which {@link #isMetadataQuery} holds. Its parameters stay. */
@@ -78,6 +100,19 @@ public final class MetadataQueries {
       case TableSource.Join join ->
           readsInformationSchema(join.left(), currentDatabase)
               || readsInformationSchema(join.right(), currentDatabase);
+      case null, default -> false;
+    };
+  }
+
+  private static boolean readsTableList(
+      @Nullable TableSource source, @Nullable String currentDatabase) {
+    return switch (source) {
+      case TableSource.Table table ->
+          table.name().name().equalsIgnoreCase("TABLES")
+              && readsInformationSchema(table, currentDatabase);
+      case TableSource.Join join ->
+          readsTableList(join.left(), currentDatabase)
+              || readsTableList(join.right(), currentDatabase);
       case null, default -> false;
     };
   }

@@ -1,5 +1,6 @@
 package io.cellgate.sql.metadata;
 
+import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.RowIdColumn;
 import io.cellgate.sql.schema.ColumnDefinition;
 import io.cellgate.sql.schema.DefaultKind;
@@ -22,7 +23,7 @@ final class SchemaTables {
   private SchemaTables() {}
 
   /** Row counts and sizes would need a read of every shard, so they are 0. */
-  static MetadataTable describeTables(List<TableDefinition> tables) {
+  static MetadataTable describeTables(Catalog catalog, List<TableDefinition> tables) {
     MetadataTable result =
         new MetadataTable(
             """
@@ -45,7 +46,9 @@ final class SchemaTables {
           0,
           0,
           0,
-          null,
+          table.findAutoIncrementColumn() < RowIdColumn.getFirstVisibleColumn(table)
+              ? null
+              : catalog.getAutoIncrementStart(table),
           null,
           null,
           null,

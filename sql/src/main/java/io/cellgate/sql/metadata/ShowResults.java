@@ -25,7 +25,7 @@ record ShowResults(
           InformationSchema.describeDatabases(catalog).project("Database=SCHEMA_NAME");
       case TABLES -> listTables();
       case TABLE_STATUS ->
-          SchemaTables.describeTables(catalog.getTables(getDatabaseName()))
+          SchemaTables.describeTables(catalog, catalog.getTables(getDatabaseName()))
               .project(
                   """
                   Name=TABLE_NAME Engine Version Row_format Rows=TABLE_ROWS Avg_row_length Data_length

@@ -216,6 +216,9 @@ final class TestDatabase implements StatementEnvironment {
   }
 
   @Override
+  public void setLastInsertId(long id) {}
+
+  @Override
   public long getSelectLimit() {
     return selectLimit;
   }

@@ -1,0 +1,75 @@
+package io.cellgate.router.session;
+
+import io.cellgate.core.runtime.Callback;
+import io.cellgate.sql.ast.DdlStatement;
+import io.cellgate.sql.ast.Select;
+import io.cellgate.sql.ast.Statement;
+import io.cellgate.sql.ast.TableName;
+import io.cellgate.sql.catalog.Catalog;
+import io.cellgate.sql.metadata.MetadataQueries;
+import io.cellgate.sql.schema.TableDefinition;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The steps of SHOW and ALTER TABLE that need AUTO_INCREMENT counters, which the catalog lacks. */
+record AutoIncrementStatements(SessionState state, Responder responder) {
+  /**
+   * Passes on a metadata query as a SELECT from constant rows that have each table's next value.
+   */
+  void rewriteMetadataQuery(Statement statement, @Nullable String database, Consumer<Select> next) {
+    Consumer<Catalog> rewrite =
+        catalog ->
+            next.accept(MetadataQueries.rewrite(statement, catalog, database, state.getUser()));
+    Consumer<Catalog> readCounters =
+        catalog ->
+            state
+                .getAllocator()
+                .readNextIds(
+                    state.getCluster(),
+                    catalog,
+                    MetadataQueries.findShownTables(statement, catalog, database),
+                    Math.max(state.getPosition(), state.transaction.getSnapshotPosition()),
+                    responder.continueWith(rewrite));
+    state.transaction.refreshCatalog(_ -> true, responder.continueWith(readCounters));
+  }
+
+  /**
+   * Runs {@code next} once the counter that {@code statement} has reset, if any, is valid again.
+   */
+  void completeReset(DdlStatement statement, @Nullable String database, Runnable next) {
+    TableDefinition table = findResetTable(statement, database);
+    if (table == null || table.findAutoIncrementColumn() < 0) {
+      next.run();
+      return;
+    }
+    // The statement has committed, so it succeeds in any case.
+    Runnable guarded = () -> responder.continueWith(_ -> next.run()).onSuccess(table);
+    state
+        .getAllocator()
+        .completeReset(
+            state.getCluster(),
+            state.getLoop(),
+            table,
+            Callback.of(_ -> guarded.run(), _ -> guarded.run()));
+  }
+
+  private @Nullable TableDefinition findResetTable(
+      DdlStatement statement, @Nullable String database) {
+    if (!(statement instanceof DdlStatement.AlterTable alter)) {
+      return null;
+    }
+    TableName name = alter.table();
+    boolean isReset = false;
+    for (DdlStatement.Alteration alteration : alter.alterations()) {
+      name = alteration instanceof DdlStatement.RenameTo(TableName target) ? target : name;
+      isReset |=
+          alteration instanceof DdlStatement.SetOptions(DdlStatement.Options options)
+              && options.autoIncrement() != null;
+    }
+    return isReset
+        ? state
+            .getCatalog()
+            .findTable(Catalog.resolveDatabaseName(name.database(), database), name.name())
+        : null;
+  }
+}
