@@ -1,9 +1,7 @@
 package io.cellgate.router.session;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.Counters;
 import io.cellgate.mysql.CursorStorage;
 import io.cellgate.mysql.MysqlConnection;
@@ -28,20 +26,14 @@ import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A router's MySQL endpoint. Each connection stays on the event loop that accepted it. */
 public final class SqlServer implements AutoCloseable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(SqlServer.class);
-
-  /** Bounds how long this router honours an account that another router dropped or restricted. */
-  private static final long CATALOG_REFRESH_INTERVAL_NANOS = SECONDS.toNanos(1);
-
   private static final long MAX_CURSOR_BYTES = 8L << 30;
 
   private final ServerState server;
   private final ServerSettings settings;
+  private final CatalogRefresher catalogRefresher;
   private final Map<io.netty.channel.EventLoop, LoopState> loopsByChannelLoop = new HashMap<>();
 
   /** Starts at random, so that a KILL that reaches another router is unlikely to match there. */
@@ -49,10 +41,11 @@ public final class SqlServer implements AutoCloseable {
       new AtomicInteger(ThreadLocalRandom.current().nextInt(1 << 30));
 
   private @Nullable Channel listener;
-  private volatile boolean isClosed;
 
   public SqlServer(SqlServerOptions options, List<SqlLoop> loops, Counters counters) {
     server = new ServerState(options, loops, counters);
+    catalogRefresher =
+        new CatalogRefresher(loops.getFirst().loop(), loops.getFirst().cluster(), server.catalogs);
     SessionLimits limits = options.limits();
     settings =
         new ServerSettings(
@@ -98,7 +91,7 @@ public final class SqlServer implements AutoCloseable {
             .syncUninterruptibly()
             .channel();
     listener = channel;
-    server.loops.getFirst().loop.execute(this::refreshCatalog);
+    catalogRefresher.start();
     server.loops.forEach(loop -> loop.loop.execute(loop::checkClients));
     return (InetSocketAddress) channel.localAddress();
   }
@@ -117,7 +110,7 @@ public final class SqlServer implements AutoCloseable {
   /** Stops listening and closes every connection. Blocks, so it is not for an event loop. */
   @Override
   public void close() {
-    isClosed = true;
+    catalogRefresher.stop();
     if (listener != null) {
       listener.close().syncUninterruptibly();
     }
@@ -143,23 +136,5 @@ public final class SqlServer implements AutoCloseable {
           ProtocolError.TOO_MANY_CONNECTIONS.toException(
               "Too many connections: the limit is " + server.options.limits().maxConnections()));
     }
-  }
-
-  private void refreshCatalog() {
-    if (isClosed) {
-      return;
-    }
-    LoopState loop = server.loops.getFirst();
-    Runnable scheduleNext =
-        () -> loop.loop.schedule(CATALOG_REFRESH_INTERVAL_NANOS, this::refreshCatalog);
-    server.catalogs.refreshFromReplicas(
-        loop.cluster,
-        loop.loop,
-        Callback.of(
-            _ -> scheduleNext.run(),
-            error -> {
-              LOGGER.debug("Periodic catalog refresh failed: {}", error.getMessage());
-              scheduleNext.run();
-            }));
   }
 }

@@ -1,0 +1,80 @@
+package io.cellgate.router.session;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.cellgate.core.runtime.Callback;
+import io.cellgate.core.runtime.EventLoop;
+import io.cellgate.core.shard.Cluster;
+import io.cellgate.sql.catalog.CatalogCache;
+import io.cellgate.sql.catalog.DdlExecutor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps a router's catalog recent while no statement does, and repairs it after data loss. */
+final class CatalogRefresher {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CatalogRefresher.class);
+
+  /** Bounds how long this router honours an account that another router dropped or restricted. */
+  private static final long INTERVAL_NANOS = SECONDS.toNanos(1);
+
+  private final EventLoop loop;
+  private final Cluster cluster;
+  private final CatalogCache catalogs;
+  private boolean isRepairNeeded;
+  private boolean isRepairing;
+  private volatile boolean isStopped;
+
+  CatalogRefresher(EventLoop loop, Cluster cluster, CatalogCache catalogs) {
+    this.loop = loop;
+    this.cluster = cluster;
+    this.catalogs = catalogs;
+  }
+
+  void start() {
+    loop.execute(() -> {
+      cluster.addDataLossListener(() -> {
+        isRepairNeeded = true;
+        repairCatalog();
+      });
+      refreshCatalog();
+    });
+  }
+
+  void stop() {
+    isStopped = true;
+  }
+
+  private void refreshCatalog() {
+    if (isStopped) {
+      return;
+    }
+    repairCatalog();
+    catalogs.refreshFromReplicas(
+        cluster,
+        loop,
+        Callback.of(
+            _ -> loop.schedule(INTERVAL_NANOS, this::refreshCatalog),
+            error -> {
+              LOGGER.debug("Periodic catalog refresh failed: {}", error.getMessage());
+              loop.schedule(INTERVAL_NANOS, this::refreshCatalog);
+            }));
+  }
+
+  /** A repair needs every shard's primary, so one that fails is repeated with each refresh. */
+  private void repairCatalog() {
+    if (!isRepairNeeded || isRepairing) {
+      return;
+    }
+    isRepairNeeded = false;
+    isRepairing = true;
+    new DdlExecutor(cluster, loop, catalogs)
+        .repairCatalog(
+            Callback.of(
+                _ -> isRepairing = false,
+                error -> {
+                  LOGGER.warn("Cannot compare the shards' catalogs yet: {}", error.getMessage());
+                  isRepairing = false;
+                  isRepairNeeded = true;
+                }));
+  }
+}
