@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.KeyRange;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.Iterator;
 import java.util.NavigableMap;
 import java.util.function.Supplier;
@@ -49,7 +48,7 @@ public final class MergeCursor implements Cursor {
   }
 
   /** Lays {@code writes}, which are in the order of the scan, over {@code base}. */
-  public static Cursor merge(Cursor base, Collection<Write> writes, boolean descending) {
+  public static Cursor merge(Cursor base, Iterable<Write> writes, boolean descending) {
     Iterator<Write> remaining = writes.iterator();
     return merge(base, () -> remaining.hasNext() ? remaining.next() : null, descending);
   }

@@ -15,6 +15,9 @@ public enum ClusterError implements ErrorCode {
   /** A {@link io.cellgate.core.shard.ShardView#requireValue} guard failed. */
   SCHEMA_CHANGED(1412, "HY000"),
   READ_ONLY_TRANSACTION(1792, "25006"),
+  UNKNOWN_LOCKED_TABLE(3568, "HY000"),
+  TABLE_LOCKED_TWICE(3569, "HY000"),
+  LOCK_NOWAIT(3572, "HY000"),
   NOT_FRESH(9001, "40001"),
   OVERLOADED(9002, "40001"),
   NO_PRIMARY(9003, "40001"),

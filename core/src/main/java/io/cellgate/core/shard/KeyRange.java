@@ -4,11 +4,16 @@ import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 import java.util.NavigableMap;
+import java.util.stream.Stream;
 
 /** The keys from {@code start} inclusive to {@code end} exclusive, in unsigned byte order. */
 public record KeyRange(byte[] start, byte[] end) {
   public static final Comparator<byte[]> KEY_ORDER = Arrays::compareUnsigned;
+
+  /** All keys that programs can use. */
+  public static final KeyRange ALL_KEYS = new KeyRange(new byte[0], new byte[] {(byte) 0xFF});
 
   /** Returns the range that holds only {@code key}. */
   public static KeyRange ofKey(byte[] key) {
@@ -39,9 +44,23 @@ public record KeyRange(byte[] start, byte[] end) {
     return Arrays.compareUnsigned(start, key) <= 0 && Arrays.compareUnsigned(key, end) < 0;
   }
 
+  /** Returns the at most two parts of this range that are outside {@code other}. */
+  public List<KeyRange> subtract(KeyRange other) {
+    return Stream.of(
+            new KeyRange(start, KEY_ORDER.compare(end, other.start) < 0 ? end : other.start),
+            new KeyRange(KEY_ORDER.compare(start, other.end) > 0 ? start : other.end, end))
+        .filter(part -> !part.isEmpty())
+        .toList();
+  }
+
   /** Returns the part of this range that a scan visits up to and including {@code key}. */
   public KeyRange getPartThrough(byte[] key, boolean descending) {
     return descending ? new KeyRange(key, end) : new KeyRange(start, getSuccessor(key));
+  }
+
+  /** Returns the part of this range that a scan visits after {@code key}. */
+  public KeyRange getPartAfter(byte[] key, boolean descending) {
+    return descending ? new KeyRange(start, key) : new KeyRange(getSuccessor(key), end);
   }
 
   /** Returns the entries of {@code map}, ordered by {@link #KEY_ORDER}, that are in this range. */

@@ -16,9 +16,9 @@ public interface ShardSession {
   default void beginStatement(Footprint footprint) {}
 
   /**
-   * Runs a batch in parallel, and returns the pages in request order. A {@link Transaction} takes
-   * at most one request per shard. Only the first batch of a session on replicas can still move its
-   * cut.
+   * Runs a batch in parallel, and returns the pages in request order. A {@link Transaction} runs
+   * the requests of one shard in that order, as one step of its event loop. Only the first batch of
+   * a session on replicas can still move its cut.
    */
   void execute(List<ShardRequest> requests, Callback<List<Page>> callback);
 

@@ -1,5 +1,6 @@
 package io.cellgate.core.shard;
 
+import io.cellgate.core.error.ClusterError;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,6 +9,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Any method can throw an unchecked exception that suspends the program, for example on a held
  * lock or an in-doubt row. The node then discards the program's output and writes, and later runs
  * it again from the start. A program must let such exceptions pass and close its cursors.
+ *
+ * <p>At SERIALIZABLE, {@link #get} and {@link #scan} are locking reads in shared mode.
  *
  * <p>The first byte of a key is from 0x00 to 0xFE; 0xFF is the node's own. An open cursor does not
  * see writes made after it was opened. At a cut, the locking and writing methods throw {@link
@@ -22,7 +25,7 @@ public interface ShardView extends KeyValueReader {
   void requireValue(byte[] key, byte[] expectedValue);
 
   /**
-   * Locks {@code key}, present or not, until the transaction ends, and returns its newest value.
+   * Locks {@code key} for a write, present or not, at every level, and returns its newest value.
    * The snapshot moves forward if that is newer. Prefer this to {@link #get} followed by a write: a
    * hot row then queues writers instead of failing them.
    */
@@ -39,6 +42,12 @@ public interface ShardView extends KeyValueReader {
   /** Returns a number that rises whenever a forced recovery may have lost this shard's writes. */
   default long getRecoveryEpoch() {
     return 0;
+  }
+
+  /** Returns the reader for locking SELECTs, UPDATE and DELETE. */
+  default LockingReader getLockingReader() {
+    throw ClusterError.READ_ONLY_TRANSACTION.toException(
+        "Cannot execute statement in a READ ONLY transaction");
   }
 
   /** Locks and writes {@code key}. The node keeps both arrays. */

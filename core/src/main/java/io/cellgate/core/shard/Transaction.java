@@ -4,11 +4,18 @@ import io.cellgate.core.runtime.Callback;
 import java.util.List;
 
 /**
- * A read-write session on primaries, with snapshot isolation and row locks. It sees every write
- * acknowledged before its first batch. After a failed batch, either {@link #isActive} is false and
+ * A read-write session on primaries, at an {@link IsolationLevel}. A snapshot has every write that
+ * was acknowledged before it was taken. After a failed batch, either {@link #isActive} is false and
  * everything is rolled back, or the caller must {@link #rollbackTo} a savepoint before that batch.
+ * Without {@link #beginStatement}, all batches are one statement that reads a snapshot.
  */
 public interface Transaction extends ShardSession {
+  /** Declares, before its first batch, that a locking statement also reads rows without locks. */
+  default void requireSnapshot() {}
+
+  /** Replaces the timeout of {@link TransactionOptions} for all later batches. */
+  default void setLockWaitTimeout(long timeoutNanos) {}
+
   /** Marks the current state. It costs nothing, so each statement can take one. */
   int createSavepoint();
 

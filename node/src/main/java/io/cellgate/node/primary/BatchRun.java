@@ -3,20 +3,17 @@ package io.cellgate.node.primary;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Cancellable;
-import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.shard.Page;
-import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.node.service.Call;
 import io.cellgate.node.service.NodeContext;
 import io.cellgate.node.state.Suspension;
-import io.cellgate.storage.Version;
-import io.cellgate.storage.VersionChain;
-import io.cellgate.storage.VersionStore;
 import io.cellgate.transport.protocol.NodeLink;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.TransactionId;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,14 +24,19 @@ final class BatchRun {
   private static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(150);
   private static final int MAX_PROBE_HOPS = 32;
 
+  /** After so many lock waits a batch keeps every lock that it got, so that it makes progress. */
+  private static final int MAX_WAITS_WITH_RELEASE = 8;
+
   private final NodeContext context;
   private final PrimaryTerm term;
   private final OpenTransaction transaction;
+  private final ReadValidator validator;
   private final Call call;
   private final Request.Execute request;
   private final long deadlineNanoTime;
   private long snapshot;
-  private byte @Nullable [] awaitedKey;
+  private @Nullable LockRequest awaitedLock;
+  private int lockWaitCount;
   private Cancellable wakeup = Cancellable.NONE;
   private Cancellable timer = Cancellable.NONE;
 
@@ -47,6 +49,7 @@ final class BatchRun {
     this.context = context;
     this.term = term;
     this.transaction = transaction;
+    this.validator = new ReadValidator(context, term.getCommits(), transaction);
     this.call = call;
     this.request = request;
     this.deadlineNanoTime = context.loop().nanoTime() + request.waitNanos();
@@ -55,6 +58,7 @@ final class BatchRun {
 
   void start() {
     transaction.running = this;
+    transaction.setStatement(request.statement(), context.log().getCommitted().position());
     transaction.discardReadsFrom(request.batch());
     transaction.discardWritesFrom(Math.min(request.batch(), request.firstDiscardedBatch()));
     runBatch();
@@ -68,12 +72,12 @@ final class BatchRun {
 
   /** Fails this batch, which is waiting, and keeps the transaction. */
   void cancel() {
-    finish(
-        createReply(new Reply.Failed(ClusterError.INTERRUPTED, "Query execution was interrupted")));
+    failBatch(ClusterError.INTERRUPTED.toException("Query execution was interrupted"));
   }
 
   private void stopBatch() {
     stopWaiting();
+    transaction.releaseUnclaimedKeys(term.getLocks());
     transaction.running = null;
   }
 
@@ -95,15 +99,8 @@ final class BatchRun {
           wakeup = onIntent.getIntent().addWaiter(this::scheduleRun);
           timer = context.loop().schedule(getRemainingNanos(), this::failLockWait);
         }
-        case Suspension.OnLock onLock -> {
-          awaitedKey = onLock.getKey();
-          wakeup = term.getLocks().enqueue(onLock.getKey(), transaction.owner, this::scheduleRun);
-          timer =
-              context
-                  .loop()
-                  .schedule(
-                      Math.min(FIRST_PROBE_DELAY_NANOS, getRemainingNanos()), this::checkLockWait);
-        }
+        case Suspension.OnLock onLock ->
+            awaitLock(new LockRequest(onLock.getKey(), onLock.getMode(), onLock.isInsert()));
         case Suspension.OnMemory _ ->
             scheduleRetry(
                 ClusterError.OVERLOADED, "is receiving more writes than its memory holds");
@@ -111,7 +108,30 @@ final class BatchRun {
     }
   }
 
-  /** Returns true if the snapshot moved and the program must run again. */
+  private void awaitLock(LockRequest lock) {
+    LockTable locks = term.getLocks();
+    if (++lockWaitCount <= MAX_WAITS_WITH_RELEASE) {
+      transaction.releaseUnclaimedKeys(locks);
+    }
+    boolean isUpgrade = locks.hasKeyLock(lock.key(), transaction.owner);
+    awaitedLock = lock;
+    wakeup =
+        locks.enqueue(
+            lock,
+            transaction.owner,
+            () -> {
+              if (!isUpgrade) {
+                transaction.addUnclaimedKey(lock.key());
+              }
+              scheduleRun();
+            });
+    timer =
+        context
+            .loop()
+            .schedule(Math.min(FIRST_PROBE_DELAY_NANOS, getRemainingNanos()), this::checkLockWait);
+  }
+
+  /** Returns true if the snapshot moved and the programs must run again. */
   private boolean runAtSnapshot() {
     if (!term.getCommits().canServeSnapshot(snapshot)) {
       context.log().requestEntry();
@@ -119,45 +139,59 @@ final class BatchRun {
       return false;
     }
     context.clock().observe(snapshot);
-    if (snapshot > transaction.snapshot && !validateReads()) {
+    // A commit returns no rows, so it depends only on the transaction's locks.
+    boolean onlyEnds = request.ends() && request.works().isEmpty();
+    if (snapshot > transaction.snapshot && !onlyEnds && !validator.validate(snapshot)) {
       term.abort(
           transaction,
           new Reply.Failed(
               ClusterError.CONFLICT,
-              "Rolled back: a row that the transaction read on shard "
+              "Rolled back: a row or table that the transaction read on shard "
                   + context.spec().shard()
                   + " has changed since, or its snapshot expired; try restarting transaction"));
       return false;
     }
     transaction.snapshot = snapshot;
-    ShardRequest work = request.work();
-    if (work != null && snapshot < context.state().getVersions().getFloorPosition()) {
-      return advanceSnapshot(context.state().getClosedPosition());
+    if (!request.works().isEmpty() && snapshot < context.state().getVersions().getFloorPosition()) {
+      snapshot = context.state().getClosedPosition();
+      return true;
     }
-    TransactionView view =
-        new TransactionView(context, term.getCommits(), term.getLocks(), transaction);
-    Reply result =
-        work == null
-            ? new Reply.Rows(new Page(new byte[0], null))
-            : context.programs().run(work, view);
+    TransactionView view = new TransactionView(context, term, transaction);
+    List<Page> pages = new ArrayList<>(request.works().size());
+    DatabaseException error = null;
+    for (int index = 0; index < request.works().size() && error == null; index++) {
+      Reply result = context.programs().run(request.works().get(index), view);
+      term.recordResult(result);
+      if (result instanceof Reply.Rows rows) {
+        pages.add(rows.page());
+      } else {
+        error = ((Reply.Failed) result).error();
+      }
+    }
     if (view.getRequiredSnapshot() > snapshot) {
-      return advanceSnapshot(view.getRequiredSnapshot());
+      snapshot = view.getRequiredSnapshot();
+      return true;
     }
-    term.recordResult(result);
-    completeBatch(view, result);
+    completeBatch(view, pages, error);
     return false;
   }
 
-  private void completeBatch(TransactionView view, Reply result) {
-    TransactionId commitId = request.commitId();
-    if (result instanceof Reply.Rows(Page page, _)) {
+  private void completeBatch(
+      TransactionView view, List<Page> pages, @Nullable DatabaseException error) {
+    boolean ends =
+        request.ends()
+            && error == null
+            && pages.stream().allMatch(page -> page.continuation() == null);
+    if (error == null) {
       view.keepWrites(request.batch());
-      if (commitId != null && page.continuation() == null && transaction.hasWrites()) {
-        // The entry's own commit proves that this replica was still primary.
-        stopBatch();
-        term.commit(call, transaction, commitId, List.of(context.spec().shard()), page.output());
-        return;
-      }
+    }
+    TransactionId commitId = request.commitId();
+    if (ends && commitId != null && transaction.hasWrites()) {
+      // The entry's own commit proves that this replica was still primary.
+      stopBatch();
+      term.commit(
+          call, transaction, commitId, List.of(context.spec().shard()), pages.getFirst().output());
+      return;
     }
     if (!context.log().hasLease()) {
       transaction.discardWritesFrom(request.batch());
@@ -166,10 +200,16 @@ final class BatchRun {
     }
     view.keepReads(request.batch());
     stopBatch();
-    Reply reply = createReply(result);
-    if (commitId != null
-        && result instanceof Reply.Rows(Page page, _)
-        && page.continuation() == null) {
+    Reply reply =
+        new Reply.Executed(
+            pages,
+            error,
+            snapshot,
+            ends ? snapshot : validator.findValidPosition(request.batch()),
+            view.hasUnlockedReads(),
+            transaction.hasLocks(),
+            transaction.hasWrites());
+    if (ends) {
       term.close(transaction);
     }
     term.getCommits()
@@ -179,56 +219,34 @@ final class BatchRun {
             () -> call.reply(new Reply.Unavailable(false)));
   }
 
-  private boolean advanceSnapshot(long position) {
-    if (request.mayAdvance()) {
-      snapshot = position;
-    } else {
-      finish(createReply(new Reply.TooOld(position)));
-    }
-    return request.mayAdvance();
+  private void failBatch(DatabaseException error) {
+    stopBatch();
+    // Without the lease check, this reply confirms nothing.
+    call.reply(
+        new Reply.Executed(
+            List.of(),
+            error,
+            transaction.snapshot,
+            0,
+            true,
+            transaction.hasLocks(),
+            transaction.hasWrites()));
   }
 
-  /** Returns whether nothing that the transaction read here changed up to the new snapshot. */
-  private boolean validateReads() {
-    VersionStore versions = context.state().getVersions();
-    for (OpenTransaction.Batched<KeyRange> read : transaction.reads) {
-      if (transaction.snapshot < versions.getFloorPosition()) {
-        return false;
-      }
-      for (VersionChain chain : versions.findChains(read.value())) {
-        Version next = chain.findAbove(transaction.snapshot);
-        if (next != null && next.commitPosition() <= snapshot) {
-          return false;
-        }
-      }
-      context.state().getInDoubt().check(read.value(), snapshot);
-      term.getCommits().getUnapplied().check(read.value(), snapshot);
-    }
-    return true;
-  }
-
-  private Reply createReply(Reply result) {
-    return new Reply.Executed(
-        result,
-        transaction.snapshot,
-        !transaction.reads.isEmpty(),
-        !transaction.owner.keys.isEmpty() || transaction.hasWrites(),
-        transaction.hasWrites());
-  }
-
-  /** Passes a probe for {@code initiator} to the holder of the lock that this batch waits for. */
+  /** Passes a probe for {@code initiator} to the owners that this batch waits for. */
   void sendProbe(TransactionId initiator, int hopCount) {
-    LockTable.Owner holder = awaitedKey == null ? null : term.getLocks().findHolder(awaitedKey);
-    // Only the youngest transaction of a cycle gets its probe back, so only that one is aborted.
-    if (holder != null
-        && holder.connection != null
-        && holder.id.compareTo(initiator) <= 0
-        && hopCount < MAX_PROBE_HOPS) {
-      NodeLink.writeFrame(
-          holder.connection,
-          NodeLink.ONE_WAY,
-          context.clock(),
-          new Request.DeadlockProbe(initiator, holder.id, hopCount + 1));
+    if (awaitedLock == null || hopCount >= MAX_PROBE_HOPS) {
+      return;
+    }
+    for (LockOwner blocker : term.getLocks().findBlockers(awaitedLock, transaction.owner)) {
+      // Only the youngest transaction of a cycle gets its probe back, so only that one is aborted.
+      if (blocker.connection != null && blocker.id.compareTo(initiator) <= 0) {
+        NodeLink.writeFrame(
+            blocker.connection,
+            NodeLink.ONE_WAY,
+            context.clock(),
+            new Request.DeadlockProbe(initiator, blocker.id, hopCount + 1));
+      }
     }
   }
 
@@ -245,11 +263,9 @@ final class BatchRun {
   }
 
   private void failLockWait() {
-    finish(
-        createReply(
-            new Reply.Failed(
-                ClusterError.LOCK_WAIT_TIMEOUT,
-                "Lock wait timeout exceeded; try restarting transaction")));
+    failBatch(
+        ClusterError.LOCK_WAIT_TIMEOUT.toException(
+            "Lock wait timeout exceeded; try restarting transaction"));
   }
 
   private void pollForQuorum() {
@@ -270,7 +286,7 @@ final class BatchRun {
 
   private void scheduleRun() {
     timer.cancel();
-    awaitedKey = null;
+    awaitedLock = null;
     context
         .loop()
         .execute(() -> {
@@ -284,7 +300,7 @@ final class BatchRun {
     wakeup.cancel();
     wakeup = Cancellable.NONE;
     timer.cancel();
-    awaitedKey = null;
+    awaitedLock = null;
   }
 
   private long getRemainingNanos() {

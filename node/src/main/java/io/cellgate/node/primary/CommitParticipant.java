@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cellgate.core.codec.ByteKey;
 import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.shard.LockMode;
 import io.cellgate.node.service.Call;
 import io.cellgate.node.service.NodeContext;
 import io.cellgate.node.state.Command;
@@ -43,7 +44,7 @@ final class CommitParticipant {
   private record Continuation(long index, long sequence, Runnable onApplied, Runnable onDeposed) {}
 
   /** An appended PREPARE with no appended RESOLVE. It holds its locks. */
-  private record Unresolved(LockTable.Owner owner, List<Write> writes, long position) {}
+  private record Unresolved(LockOwner owner, List<Write> writes, long position) {}
 
   private final NodeContext context;
   private final ShardState state;
@@ -59,6 +60,10 @@ final class CommitParticipant {
   private long lastSequence;
   private long unappliedBytes;
   private long appendedWatermark;
+
+  /** At or above the commit of every transaction that has released a lock here. */
+  private long releasePosition;
+
   private boolean deposed;
 
   /** Starts a term whose first entry is applied, and takes back the locks of all PREPAREs. */
@@ -71,13 +76,24 @@ final class CommitParticipant {
     this.prepares = context.counters().getCounter("node_prepares_total");
     for (ShardState.Prepared prepared : state.getPrepared()) {
       Command.Prepare command = prepared.command();
-      LockTable.Owner owner = new LockTable.Owner(command.id(), null);
-      command.writeSet().writes().forEach(write -> locks.tryAcquire(write.key(), owner));
-      command.lockedKeys().forEach(key -> locks.tryAcquire(key, owner));
-      unresolved.put(
-          command.id(),
-          new Unresolved(owner, command.writeSet().writes(), prepared.intent().getPosition()));
+      LockOwner owner = new LockOwner(command.id(), null);
+      List<Write> writes = command.writeSet().writes();
+      writes.forEach(write -> locks.grant(write.key(), LockMode.EXCLUSIVE, owner));
+      command.lockedKeys().forEach(key -> locks.grant(key, LockMode.EXCLUSIVE, owner));
+      command.rangeLocks().forEach(lock -> locks.grant(lock, owner));
+      addUnresolved(command.id(), owner, writes, prepared.intent().getPosition());
     }
+    this.releasePosition = state.getClosedPosition();
+  }
+
+  private void addUnresolved(TransactionId id, LockOwner owner, List<Write> writes, long position) {
+    owner.connection = null;
+    owner.prepare = new Intent(writes, position, Intent.UNDECIDED, 0);
+    unresolved.put(id, new Unresolved(owner, writes, position));
+  }
+
+  long getReleasePosition() {
+    return releasePosition;
   }
 
   IntentIndex getUnapplied() {
@@ -90,7 +106,11 @@ final class CommitParticipant {
 
   /** The next primary starts above this bound, and this one appends above its clock. */
   boolean canServeSnapshot(long snapshot) {
-    return snapshot <= context.log().getCommitted().position() + ReplicatedLog.LEASE_NANOS;
+    return snapshot <= getMaxSnapshot();
+  }
+
+  long getMaxSnapshot() {
+    return context.log().getCommitted().position() + ReplicatedLog.LEASE_NANOS;
   }
 
   boolean hasRecord(TransactionId id) {
@@ -125,18 +145,17 @@ final class CommitParticipant {
           entry,
           new Intent(writeSet.writes(), entry.position(), entry.position(), entry.index()),
           writeSet.writes());
+      releasePosition = entry.position();
       locks.releaseAll(transaction.owner);
       singleShardCommits.increment();
     } else {
-      List<byte[]> lockedKeys = transaction.getUnwrittenLockedKeys();
       LogEntry entry =
-          appendRecord(id, new Command.Prepare(id, writeSet, lockedKeys, participants));
+          appendRecord(id, transaction.createPrepare(id, writeSet, participants, locks));
       addUnapplied(
           entry,
           new Intent(writeSet.writes(), entry.position(), Intent.UNDECIDED, entry.index()),
           writeSet.writes());
-      transaction.owner.connection = null;
-      unresolved.put(id, new Unresolved(transaction.owner, writeSet.writes(), entry.position()));
+      addUnresolved(id, transaction.owner, writeSet.writes(), entry.position());
       prepares.increment();
       context.loop().schedule(CLOSE_DELAY_NANOS, this::requestRecentClosedPosition);
       whenApplied(entry.index(), this::requestRecentClosedPosition, () -> {});
@@ -194,7 +213,9 @@ final class CommitParticipant {
           new Intent(transaction.writes(), transaction.position(), commitPosition, 0),
           transaction.writes());
     }
+    releasePosition = Math.max(releasePosition, commitPosition);
     locks.releaseAll(transaction.owner());
+    Objects.requireNonNull(transaction.owner().prepare).notifyWaiters();
   }
 
   void queryStatus(Call call, Request.GetTransactionStatus request) {

@@ -17,6 +17,7 @@ import io.cellgate.transport.protocol.TransactionId;
  */
 final class DirectPrepare {
   private final NodeContext context;
+  private final PrimaryTerm term;
   private final CommitParticipant commits;
   private final LockTable locks;
   private final Call call;
@@ -26,6 +27,7 @@ final class DirectPrepare {
   DirectPrepare(
       NodeContext context, PrimaryTerm term, Call call, Request.ExecuteAndPrepare request) {
     this.context = context;
+    this.term = term;
     this.commits = term.getCommits();
     this.locks = term.getLocks();
     this.call = call;
@@ -59,7 +61,7 @@ final class DirectPrepare {
       return false;
     }
     context.clock().observe(snapshot);
-    TransactionView view = new TransactionView(context, commits, locks, transaction);
+    TransactionView view = new TransactionView(context, term, transaction);
     try {
       if (context.programs().run(work, view) instanceof Reply.Rows(Page page, _)
           && page.continuation() == null

@@ -1,64 +1,50 @@
 package io.cellgate.node.primary;
 
-import static java.util.Objects.requireNonNull;
-
 import io.cellgate.core.codec.ByteKey;
 import io.cellgate.core.runtime.Cancellable;
-import io.cellgate.transport.Connection;
-import io.cellgate.transport.protocol.TransactionId;
+import io.cellgate.core.shard.KeyRange;
+import io.cellgate.core.shard.LockMode;
+import io.cellgate.node.state.RangeLock;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Exclusive key locks, for one primary term. The oldest waiting transaction is granted first: it is
- * the likeliest to hold other locks, and one order on all shards makes fewer deadlocks.
+ * Key and range locks, for one primary term. Every wait is for one key: a scan checks each key that
+ * it passes, and then locks the range behind it. The oldest waiting transaction is granted first:
+ * it is the likeliest to hold other locks, and one order on all shards makes fewer deadlocks. See
+ * journal/locking.md.
  */
 final class LockTable {
   static final int MAX_RELEASES_PER_STEP = 4096;
 
-  /** The holder of a set of locks: an open transaction, and later its PREPARE. */
-  static final class Owner {
-    final TransactionId id;
-    List<byte[]> keys = new ArrayList<>();
-    long keyBytes;
-
-    /** The connection to the owner's router, or null once the owner can wait for nothing more. */
-    @Nullable Connection connection;
-
-    Owner(TransactionId id, @Nullable Connection connection) {
-      this.id = id;
-      this.connection = connection;
-    }
-
-    private void addKey(byte[] key) {
-      keys.add(key);
-      keyBytes += key.length;
-    }
-  }
-
-  private record Waiter(Owner owner, long sequence) {}
+  /** A waiter that already has a weaker lock on the key goes first, since the rest wait for it. */
+  private record Waiter(
+      LockOwner owner, LockRequest request, boolean isHolder, long sequence, Runnable onGranted) {}
 
   private static final Comparator<Waiter> GRANT_ORDER =
-      Comparator.<Waiter, TransactionId>comparing(waiter -> waiter.owner().id)
+      Comparator.<Waiter, Boolean>comparing(waiter -> !waiter.isHolder())
+          .thenComparing(waiter -> waiter.owner().id)
           .thenComparingLong(Waiter::sequence);
 
-  private static final class Lock {
-    Owner holder;
-    @Nullable NavigableMap<Waiter, Runnable> waiters;
+  /** Ordered, so that a scan finds the uncommitted inserts in its range. */
+  private final NavigableMap<byte[], LockOwner> exclusiveHolders =
+      new TreeMap<>(KeyRange.KEY_ORDER);
 
-    Lock(Owner holder) {
-      this.holder = holder;
-    }
-  }
-
-  private final Map<ByteKey, Lock> locks = new HashMap<>();
+  private final Map<byte[], Set<LockOwner>> sharedHolders = new TreeMap<>(KeyRange.KEY_ORDER);
+  private final RangeLockIndex ranges = new RangeLockIndex();
+  private final NavigableMap<byte[], NavigableSet<Waiter>> queues =
+      new TreeMap<>(KeyRange.KEY_ORDER);
   private final Consumer<Runnable> scheduleStep;
   private long lastSequence;
 
@@ -66,62 +52,203 @@ final class LockTable {
     this.scheduleStep = scheduleStep;
   }
 
-  /** Returns whether {@code owner} now holds the lock on {@code key}. */
-  boolean tryAcquire(byte[] key, Owner owner) {
-    Lock existing = locks.putIfAbsent(new ByteKey(key), new Lock(owner));
-    if (existing == null) {
-      owner.addKey(key);
+  /** Returns the holders that block {@code request}, or else a waiter that goes before it. */
+  List<LockOwner> findBlockers(LockRequest request, LockOwner owner) {
+    List<LockOwner> holders = findConflictingHolders(request, owner);
+    NavigableSet<Waiter> queue = queues.get(request.key());
+    if (!holders.isEmpty()
+        || queue == null
+        || request.mode() == LockMode.GAP
+        || isHolder(request.key(), owner)) {
+      return holders;
     }
-    return existing == null || existing.holder.equals(owner);
+    for (Waiter waiter : queue.headSet(new Waiter(owner, request, false, 0, () -> {}))) {
+      if (request.conflictsWithKeyLock(waiter.request().mode())) {
+        return List.of(waiter.owner());
+      }
+    }
+    return holders;
   }
 
-  /** Queues {@code owner} for a held lock. {@code onGranted} must only schedule work. */
-  Cancellable enqueue(byte[] key, Owner owner, Runnable onGranted) {
-    Lock lock = requireNonNull(locks.get(new ByteKey(key)));
-    if (lock.waiters == null) {
-      lock.waiters = new TreeMap<>(GRANT_ORDER);
+  private List<LockOwner> findConflictingHolders(LockRequest request, LockOwner owner) {
+    List<LockOwner> holders = new ArrayList<>(0);
+    LockOwner exclusiveHolder = exclusiveHolders.get(request.key());
+    if (exclusiveHolder != null && isOtherActiveOwner(exclusiveHolder, owner)) {
+      holders.add(exclusiveHolder);
     }
-    Map<Waiter, Runnable> waiters = lock.waiters;
-    Waiter waiter = new Waiter(owner, ++lastSequence);
-    waiters.put(waiter, onGranted);
-    return () -> waiters.remove(waiter);
+    if (request.conflictsWithKeyLock(LockMode.SHARED)) {
+      holders.addAll(sharedHolders.getOrDefault(request.key(), Set.of()));
+    }
+    ranges
+        .getHolders(request.key())
+        .forEach((holder, mode) -> {
+          if (request.conflictsWithRangeLock(mode)) {
+            holders.add(holder);
+          }
+        });
+    holders.removeIf(holder -> !isOtherActiveOwner(holder, owner));
+    return holders;
   }
 
-  @Nullable Owner findHolder(byte[] key) {
-    Lock lock = locks.get(new ByteKey(key));
-    return lock == null ? null : lock.holder;
+  private static boolean isOtherActiveOwner(LockOwner holder, LockOwner owner) {
+    return !holder.equals(owner) && !holder.isReleased;
+  }
+
+  private boolean isHolder(byte[] key, LockOwner owner) {
+    return hasKeyLock(key, owner) || ranges.getHolders(key).containsKey(owner);
+  }
+
+  boolean hasKeyLock(byte[] key, LockOwner owner) {
+    return hasExclusiveLock(key, owner)
+        || sharedHolders.getOrDefault(key, Set.of()).contains(owner);
+  }
+
+  boolean hasExclusiveLock(byte[] key, LockOwner owner) {
+    return owner.equals(exclusiveHolders.get(key));
+  }
+
+  /** Returns the first key of a scan of {@code range} that another owner may be writing. */
+  byte @Nullable [] findExclusiveKey(KeyRange range, boolean descending, LockOwner owner) {
+    for (var lock : range.selectFrom(exclusiveHolders, descending).entrySet()) {
+      if (isOtherActiveOwner(lock.getValue(), owner)) {
+        return lock.getKey();
+      }
+    }
+    return null;
+  }
+
+  /** Gives {@code owner} a lock that nothing blocks. Returns whether it had none on the key. */
+  boolean grant(byte[] key, LockMode mode, LockOwner owner) {
+    boolean isNew;
+    if (mode == LockMode.EXCLUSIVE) {
+      isNew =
+          !owner.equals(exclusiveHolders.put(key, owner))
+              && !sharedHolders.getOrDefault(key, Set.of()).contains(owner);
+    } else {
+      isNew =
+          !hasExclusiveLock(key, owner)
+              && sharedHolders.computeIfAbsent(key, _ -> new LinkedHashSet<>(2)).add(owner);
+    }
+    if (isNew) {
+      owner.keys.add(key);
+      owner.keyBytes += key.length;
+    }
+    return isNew;
+  }
+
+  /** Gives {@code owner} a lock on a range in which nothing blocks it. */
+  void grant(RangeLock lock, LockOwner owner) {
+    if (!lock.range().isEmpty() && !ranges.isHeld(owner, lock)) {
+      ranges.add(owner, lock);
+      owner.ranges.add(lock);
+      owner.keyBytes += lock.getKeyBytes();
+    }
+  }
+
+  /**
+   * Queues a blocked request for a key lock, which is at least shared. {@code onGranted} must only
+   * schedule work.
+   */
+  Cancellable enqueue(LockRequest request, LockOwner owner, Runnable onGranted) {
+    byte[] key = request.key();
+    Waiter waiter = new Waiter(owner, request, isHolder(key, owner), ++lastSequence, onGranted);
+    NavigableSet<Waiter> queue = queues.computeIfAbsent(key, _ -> new TreeSet<>(GRANT_ORDER));
+    queue.add(waiter);
+    return () -> {
+      if (queue.remove(waiter)) {
+        grantWaiters(key);
+      }
+    };
   }
 
   /** Releases the locks of {@code owner}. Beyond the first few thousand, later tasks do so. */
-  void releaseAll(Owner owner) {
-    List<byte[]> keys = owner.keys;
-    owner.keys = new ArrayList<>();
-    owner.keyBytes = 0;
-    releaseFrom(keys, 0);
+  void releaseAll(LockOwner owner) {
+    owner.isReleased = true;
+    for (int count = 0; count < MAX_RELEASES_PER_STEP; count++) {
+      if (!owner.ranges.isEmpty()) {
+        KeyRange range = owner.ranges.removeLast().range();
+        ranges.remove(owner, range);
+        grantWaiters(range);
+      } else if (!owner.keys.isEmpty()) {
+        removeKeyLock(owner.keys.removeLast(), owner);
+      } else {
+        return;
+      }
+    }
+    scheduleStep.accept(() -> releaseAll(owner));
   }
 
-  private void releaseFrom(List<byte[]> keys, int startIndex) {
-    int endIndex = Math.min(keys.size(), startIndex + MAX_RELEASES_PER_STEP);
-    for (byte[] key : keys.subList(startIndex, endIndex)) {
-      locks.computeIfPresent(new ByteKey(key), (_, lock) -> passToNextWaiter(key, lock));
+  /** Releases the key locks of {@code owner} on {@code keys}, which are among its most recent. */
+  void releaseKeys(LockOwner owner, Set<ByteKey> keys) {
+    int startIndex = owner.keys.size();
+    for (int missingCount = keys.size(); missingCount > 0; ) {
+      missingCount -= keys.contains(new ByteKey(owner.keys.get(--startIndex))) ? 1 : 0;
     }
-    if (endIndex < keys.size()) {
-      scheduleStep.accept(() -> releaseFrom(keys, endIndex));
+    owner
+        .keys
+        .subList(startIndex, owner.keys.size())
+        .removeIf(key -> keys.contains(new ByteKey(key)));
+    for (ByteKey key : keys) {
+      owner.keyBytes -= key.bytes().length;
+      removeKeyLock(key.bytes(), owner);
     }
+  }
+
+  /** Releases the parts in {@code range} of the owner's range locks from {@code startIndex} on. */
+  void releaseRanges(LockOwner owner, int startIndex, KeyRange range) {
+    List<RangeLock> recent = owner.ranges.subList(startIndex, owner.ranges.size());
+    if (recent.isEmpty()) {
+      return;
+    }
+    List<RangeLock> released = List.copyOf(recent);
+    recent.clear();
+    for (RangeLock lock : released) {
+      ranges.remove(owner, lock.range());
+      owner.keyBytes -= lock.getKeyBytes();
+    }
+    owner.ranges.forEach(lock -> ranges.add(owner, lock));
+    for (RangeLock lock : released) {
+      lock.range().subtract(range).forEach(part -> grant(new RangeLock(part, lock.mode()), owner));
+    }
+    grantWaiters(range);
   }
 
   int getCount() {
-    return locks.size();
+    return exclusiveHolders.size() + sharedHolders.size() + ranges.getSegmentCount();
   }
 
-  private static @Nullable Lock passToNextWaiter(byte[] key, Lock lock) {
-    Map.Entry<Waiter, Runnable> next = lock.waiters == null ? null : lock.waiters.pollFirstEntry();
-    if (next == null) {
-      return null;
+  private void removeKeyLock(byte[] key, LockOwner owner) {
+    exclusiveHolders.remove(key, owner);
+    sharedHolders.computeIfPresent(
+        key, (_, holders) -> holders.remove(owner) && holders.isEmpty() ? null : holders);
+    grantWaiters(key);
+  }
+
+  private void grantWaiters(KeyRange range) {
+    List.copyOf(range.selectFrom(queues).keySet()).forEach(this::grantWaiters);
+  }
+
+  private void grantWaiters(byte[] key) {
+    NavigableSet<Waiter> queue = queues.get(key);
+    if (queue == null) {
+      return;
     }
-    lock.holder = next.getKey().owner();
-    lock.holder.addKey(key);
-    next.getValue().run();
-    return lock;
+    boolean isBlocked = false;
+    for (Iterator<Waiter> waiters = queue.iterator(); waiters.hasNext(); ) {
+      Waiter waiter = waiters.next();
+      if (isBlocked && !waiter.isHolder()) {
+        break;
+      }
+      if (findConflictingHolders(waiter.request(), waiter.owner()).isEmpty()) {
+        waiters.remove();
+        grant(key, waiter.request().mode(), waiter.owner());
+        waiter.onGranted().run();
+      } else {
+        isBlocked = true;
+      }
+    }
+    if (queue.isEmpty()) {
+      queues.remove(key);
+    }
   }
 }

@@ -1,16 +1,22 @@
 package io.cellgate.node.primary;
 
 import io.cellgate.core.codec.ByteKey;
+import io.cellgate.core.shard.IsolationLevel;
 import io.cellgate.core.shard.KeyRange;
+import io.cellgate.core.shard.LockMode;
 import io.cellgate.node.state.Command;
+import io.cellgate.node.state.RangeLock;
 import io.cellgate.storage.Write;
 import io.cellgate.transport.Connection;
+import io.cellgate.transport.protocol.StatementOptions;
 import io.cellgate.transport.protocol.TransactionId;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -22,27 +28,40 @@ final class OpenTransaction {
 
   private static final int MAX_READ_KEY_BYTES = 4 << 20;
 
-  private static final KeyRange ALL_KEYS = new KeyRange(new byte[0], new byte[] {(byte) 0xFF});
-
   /** Something that one batch did. */
   record Batched<T>(int batch, T value) {}
 
   private record Undo(Write write, @Nullable Write replaced) {}
 
+  /** A key lock that the running statement took while its scan was at {@code scanKey}. */
+  private record ScanLock(byte[] scanKey, byte[] key) {}
+
   final Connection connection;
-  final LockTable.Owner owner;
+  final LockOwner owner;
 
   /**
-   * The committed position at first contact. A record at or below it may have been acknowledged
-   * before the transaction began, so its version must be visible even if it is above the snapshot.
+   * The committed position at the snapshot's first request here, or 0 for a strong cut. A record at
+   * or below it may have been acknowledged before the snapshot was taken, so its version must be
+   * visible even if it is above the snapshot.
    */
-  final long uncertaintyLimit;
+  long uncertaintyLimit;
+
+  /** The committed position at the statement's first request here. */
+  long statementLimit;
+
+  StatementOptions statement = StatementOptions.FIRST;
 
   final NavigableMap<byte[], Write> writes = new TreeMap<>(KeyRange.KEY_ORDER);
   final List<Batched<KeyRange>> reads = new ArrayList<>();
   final Map<ByteKey, byte[]> guards = new LinkedHashMap<>();
   private final List<Batched<Undo>> undoLog = new ArrayList<>();
   private final List<Batched<KeyRange>> discardedRanges = new ArrayList<>();
+  private final List<ScanLock> scanLocks = new ArrayList<>(0);
+
+  /** Locks that the running batch got by waiting, and has not asked for again. */
+  private final Set<ByteKey> unclaimedKeys = new LinkedHashSet<>(0);
+
+  private int statementRangeIndex;
   private long writeBytes;
   private long readKeyBytes;
 
@@ -56,9 +75,70 @@ final class OpenTransaction {
 
   OpenTransaction(Connection connection, TransactionId id, long snapshot, long uncertaintyLimit) {
     this.connection = connection;
-    this.owner = new LockTable.Owner(id, connection);
+    this.owner = new LockOwner(id, connection);
     this.snapshot = snapshot;
     this.uncertaintyLimit = uncertaintyLimit;
+    this.statementLimit = uncertaintyLimit;
+  }
+
+  /** Takes the options of the next batch, which can start a statement and a snapshot. */
+  void setStatement(StatementOptions next, long committedPosition) {
+    if (next.firstBatch() != statement.firstBatch()) {
+      statementLimit = committedPosition;
+      statementRangeIndex = owner.ranges.size();
+      scanLocks.clear();
+    }
+    if (next.snapshotBatch() != statement.snapshotBatch()) {
+      uncertaintyLimit = committedPosition;
+    }
+    if (next.isStrongCut()) {
+      uncertaintyLimit = 0;
+    }
+    if (next.isolation() == IsolationLevel.READ_COMMITTED
+        && next.firstBatch() != statement.firstBatch()) {
+      reads.clear();
+      readKeyBytes = 0;
+    }
+    statement = next;
+  }
+
+  /** Returns the index of the running statement's first lock in {@link LockOwner#ranges}. */
+  int getStatementRangeIndex() {
+    return Math.min(statementRangeIndex, owner.ranges.size());
+  }
+
+  void addScanLock(byte[] scanKey, byte[] key) {
+    scanLocks.add(new ScanLock(scanKey, key));
+  }
+
+  /** Forgets and returns the locked keys whose scan keys are in {@code range}. */
+  Set<ByteKey> removeScanLocks(KeyRange range) {
+    Set<ByteKey> keys = new LinkedHashSet<>();
+    scanLocks.removeIf(lock -> range.contains(lock.scanKey()) && keys.add(new ByteKey(lock.key())));
+    return keys;
+  }
+
+  void addUnclaimedKey(byte[] key) {
+    unclaimedKeys.add(new ByteKey(key));
+  }
+
+  boolean hasUnclaimedKeys() {
+    return !unclaimedKeys.isEmpty();
+  }
+
+  /** Keeps the lock on {@code key}, and returns whether it was unclaimed. */
+  boolean claimKey(byte[] key) {
+    return hasUnclaimedKeys() && unclaimedKeys.remove(new ByteKey(key));
+  }
+
+  /** Releases the locks on rows that turned out to be deleted, or not to match. */
+  void releaseUnclaimedKeys(LockTable locks) {
+    locks.releaseKeys(owner, unclaimedKeys);
+    unclaimedKeys.clear();
+  }
+
+  boolean hasLocks() {
+    return !owner.keys.isEmpty() || !owner.ranges.isEmpty() || hasWrites();
   }
 
   void addRead(int batch, KeyRange range) {
@@ -67,7 +147,7 @@ final class OpenTransaction {
     if (reads.size() > MAX_READ_RANGES || readKeyBytes > MAX_READ_KEY_BYTES) {
       int firstBatch = reads.getFirst().batch();
       reads.clear();
-      reads.add(new Batched<>(firstBatch, ALL_KEYS));
+      reads.add(new Batched<>(firstBatch, KeyRange.ALL_KEYS));
       readKeyBytes = 0;
     }
   }
@@ -103,14 +183,26 @@ final class OpenTransaction {
   long getMemoryBytes() {
     return writeBytes
         + owner.keyBytes
-        + (long) Math.max(0, owner.keys.size() - writes.size()) * Write.OVERHEAD_BYTES;
+        + (Math.max(0, owner.keys.size() - writes.size()) + 4L * owner.ranges.size())
+            * Write.OVERHEAD_BYTES;
   }
 
-  List<byte[]> getUnwrittenLockedKeys() {
+  /** Returns the PREPARE of this transaction, with all its locks. */
+  Command.Prepare createPrepare(
+      TransactionId id, Command.WriteSet writeSet, List<Integer> participants, LockTable locks) {
+    List<byte[]> exclusiveKeys = new ArrayList<>(0);
+    List<RangeLock> rangeLocks = new ArrayList<>(owner.ranges);
     // Every written key is locked, so equal counts spare a large transaction the search.
-    return owner.keys.size() == writes.size()
-        ? List.of()
-        : owner.keys.stream().filter(key -> !writes.containsKey(key)).toList();
+    if (owner.keys.size() != writes.size()) {
+      for (byte[] key : owner.keys) {
+        if (!locks.hasExclusiveLock(key, owner)) {
+          rangeLocks.add(new RangeLock(KeyRange.ofKey(key), LockMode.SHARED));
+        } else if (!writes.containsKey(key)) {
+          exclusiveKeys.add(key);
+        }
+      }
+    }
+    return new Command.Prepare(id, writeSet, exclusiveKeys, rangeLocks, participants);
   }
 
   Command.WriteSet getWriteSet() {

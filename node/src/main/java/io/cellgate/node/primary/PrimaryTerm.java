@@ -3,6 +3,7 @@ package io.cellgate.node.primary;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.topology.Topology;
 import io.cellgate.node.service.Call;
 import io.cellgate.node.service.NodeContext;
@@ -17,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +38,7 @@ public final class PrimaryTerm {
   private final CommitParticipant commits;
   private final InDoubtRecovery recovery;
   private final TransferGate transferGate;
+  private final HistoryLeases historyLeases;
   private final Map<TransactionKey, OpenTransaction> transactions = new LinkedHashMap<>();
   private long largeResultExpiryNanoTime;
 
@@ -45,6 +48,7 @@ public final class PrimaryTerm {
     this.locks = new LockTable(context.loop()::executeAfterIo);
     this.commits = new CommitParticipant(context, locks);
     this.recovery = new InDoubtRecovery(context, topology, network, commits);
+    this.historyLeases = new HistoryLeases(context.loop());
     this.transferGate = new TransferGate(context);
   }
 
@@ -70,6 +74,13 @@ public final class PrimaryTerm {
           transaction.running.cancel();
         }
       }
+      case Request.UnlockRanges unlock -> {
+        OpenTransaction transaction = findTransaction(call, unlock.owner());
+        if (transaction != null) {
+          locks.releaseRanges(transaction.owner, 0, KeyRange.ALL_KEYS);
+        }
+      }
+      case Request.RetainHistory retain -> historyLeases.add(retain.snapshot());
       case Request.DeadlockProbe probe -> {
         OpenTransaction holder = findTransaction(call, probe.holder());
         if (holder != null && holder.running != null) {
@@ -204,8 +215,9 @@ public final class PrimaryTerm {
    * Returns the lowest snapshot of an open transaction that is at or above {@code lowestPosition}.
    */
   public long findOldestSnapshot(long lowestPosition) {
-    return transactions.values().stream()
-        .mapToLong(transaction -> transaction.snapshot)
+    return LongStream.concat(
+            transactions.values().stream().mapToLong(transaction -> transaction.snapshot),
+            historyLeases.getSnapshots())
         .filter(snapshot -> snapshot >= lowestPosition)
         .min()
         .orElse(Long.MAX_VALUE);

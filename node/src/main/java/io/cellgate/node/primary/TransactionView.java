@@ -1,26 +1,27 @@
 package io.cellgate.node.primary;
 
 import io.cellgate.core.codec.ByteKey;
-import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.shard.Cursor;
+import io.cellgate.core.shard.IsolationLevel;
 import io.cellgate.core.shard.KeyRange;
+import io.cellgate.core.shard.LockMode;
+import io.cellgate.core.shard.Locking;
+import io.cellgate.core.shard.LockingReader;
 import io.cellgate.core.shard.ShardView;
 import io.cellgate.node.service.NodeContext;
 import io.cellgate.node.service.ProgramRunner;
 import io.cellgate.node.state.ForwardingCursor;
-import io.cellgate.node.state.IntentIndex;
 import io.cellgate.node.state.Suspension;
 import io.cellgate.replication.RecoveryEpoch;
-import io.cellgate.storage.MergeCursor;
 import io.cellgate.storage.Version;
 import io.cellgate.storage.VersionChain;
 import io.cellgate.storage.VersionStore;
 import io.cellgate.storage.Write;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +35,6 @@ final class TransactionView implements ShardView {
 
   private final NodeContext context;
   private final CommitParticipant commits;
-  private final LockTable locks;
   private final OpenTransaction transaction;
   private final VersionStore versions;
   private final long snapshot;
@@ -42,26 +42,22 @@ final class TransactionView implements ShardView {
   /** Intents up to here block: they are in the snapshot, or may have been acknowledged already. */
   private final long blockingPosition;
 
-  private final NavigableMap<byte[], Write> writes = new TreeMap<>(KeyRange.KEY_ORDER);
-  private final List<KeyRange> discardedRanges = new ArrayList<>(0);
+  private final PendingWrites writes;
+  private final CurrentReader current;
   private final List<Supplier<KeyRange>> reads = new ArrayList<>();
-
-  private long writeBytes;
+  private final Map<ByteKey, byte[]> guards = new LinkedHashMap<>(2);
   private long requiredSnapshot;
 
-  TransactionView(
-      NodeContext context,
-      CommitParticipant commits,
-      LockTable locks,
-      OpenTransaction transaction) {
+  TransactionView(NodeContext context, PrimaryTerm term, OpenTransaction transaction) {
     this.context = context;
-    this.commits = commits;
-    this.locks = locks;
+    this.commits = term.getCommits();
     this.transaction = transaction;
     this.versions = context.state().getVersions();
     this.snapshot = transaction.snapshot;
     this.blockingPosition = Math.max(snapshot, transaction.uncertaintyLimit);
     this.requiredSnapshot = snapshot;
+    this.writes = new PendingWrites(transaction);
+    this.current = new CurrentReader(context, term, transaction, writes);
   }
 
   /**
@@ -69,23 +65,31 @@ final class TransactionView implements ShardView {
    * result is void. The run still continues to its end, to take all its locks in one pass.
    */
   long getRequiredSnapshot() {
-    return requiredSnapshot;
+    return Math.max(requiredSnapshot, current.getRequiredSnapshot());
+  }
+
+  /** Returns whether a later cut can change the result although the transaction keeps its locks. */
+  boolean hasUnlockedReads() {
+    return !reads.isEmpty() || current.hasUnlockedReads();
   }
 
   void keepReads(int batch) {
     reads.forEach(read -> transaction.addRead(batch, read.get()));
   }
 
+  /** Keeps the guards too, which the commit of these writes depends on. */
   void keepWrites(int batch) {
-    writes.values().forEach(write -> transaction.addWrite(batch, write));
-    discardedRanges.forEach(range -> transaction.addDiscardedRange(batch, range));
+    writes.addToTransaction(batch);
+    guards.forEach(transaction.guards::putIfAbsent);
   }
 
   @Override
   public byte @Nullable [] get(byte[] key) {
-    Write own = findOwnWrite(key);
+    if (isSerializable()) {
+      return current.get(key, Locking.SHARED);
+    }
+    Write own = writes.find(key);
     if (own != null) {
-
       return own.value();
     }
     reads.add(() -> KeyRange.ofKey(key));
@@ -94,11 +98,11 @@ final class TransactionView implements ShardView {
 
   @Override
   public Cursor scan(KeyRange range, boolean descending) {
+    if (isSerializable()) {
+      return current.scan(range, descending, Locking.SHARED);
+    }
     Cursor committed = versions.scan(range, descending, snapshot, this::checkUncertainty);
-    Cursor withEarlierBatches = MergeCursor.merge(committed, transaction.writes, range, descending);
-    Cursor merged =
-        MergeCursor.merge(
-            withEarlierBatches, new TreeMap<>(range.selectFrom(writes)), range, descending);
+    Cursor merged = writes.mergeInto(committed, range, descending);
     Cursor decided =
         context.state().getInDoubt().guard(merged, range, descending, blockingPosition);
     var cursor =
@@ -112,15 +116,16 @@ final class TransactionView implements ShardView {
 
   @Override
   public void requireValue(byte[] key, byte[] expectedValue) {
-    Write own = findOwnWrite(key);
+    Write own = writes.find(key);
     if (Arrays.equals(own == null ? readAtSnapshot(key) : own.value(), expectedValue)) {
       if (own == null) {
-        transaction.guards.putIfAbsent(new ByteKey(key), expectedValue);
+        guards.putIfAbsent(new ByteKey(key), expectedValue);
       }
       return;
     }
     VersionChain chain = versions.findChain(key);
     if (own == null
+        && !transaction.statement.repeatsSnapshot()
         && chain != null
         && Arrays.equals(chain.getNewest().write().value(), expectedValue)) {
       requireSnapshot(chain.getNewest().commitPosition());
@@ -129,16 +134,18 @@ final class TransactionView implements ShardView {
   }
 
   @Override
-  public byte @Nullable [] getForUpdate(byte[] key) {
+  public LockingReader getLockingReader() {
+    return current;
+  }
 
-    Write newest = lockKey(key);
-    return newest == null ? versions.get(key, Long.MAX_VALUE) : newest.value();
+  @Override
+  public byte @Nullable [] getForUpdate(byte[] key) {
+    return current.getForUpdate(key);
   }
 
   @Override
   public byte @Nullable [] getLatest(byte[] key) {
-    IntentIndex.Entry unapplied = commits.getUnapplied().findNewestDecided(key);
-    return unapplied == null ? versions.get(key, Long.MAX_VALUE) : unapplied.write().value();
+    return current.getLatest(key);
   }
 
   @Override
@@ -158,52 +165,21 @@ final class TransactionView implements ShardView {
 
   @Override
   public void discardRange(KeyRange range) {
-    discardedRanges.add(range);
+    writes.discardRange(range);
+  }
+
+  private boolean isSerializable() {
+    return transaction.statement.isolation() == IsolationLevel.SERIALIZABLE;
   }
 
   private void addWrite(Write write) {
-    writeBytes += write.getMemoryBytes();
-    long transactionBytes = transaction.getMemoryBytes() + writeBytes;
+    writes.add(write);
     long usedBytes = versions.getMemoryBytes() + commits.getUnappliedBytes();
-    if (usedBytes > context.limits().historyBytes() * (transactionBytes > BULK_BYTES ? 1 : 2)) {
+    if (usedBytes
+        > context.limits().historyBytes() * (writes.getTransactionBytes() > BULK_BYTES ? 1 : 2)) {
       throw new Suspension.OnMemory();
     }
-    lockKey(write.key());
-    writes.put(write.key(), write);
-  }
-
-  /** Locks {@code key} and returns its newest write, or null if only the engine has it. */
-  private @Nullable Write lockKey(byte[] key) {
-    if (transaction.getMemoryBytes() + writeBytes > context.limits().maxTransactionBytes()) {
-      throw ClusterError.TRANSACTION_TOO_LARGE.toException(
-          "The transaction's writes and locks on shard %d exceed %d bytes; split it"
-              .formatted(context.spec().shard(), context.limits().maxTransactionBytes()));
-    }
-    if (!locks.tryAcquire(key, transaction.owner)) {
-      throw new Suspension.OnLock(key);
-    }
-    Write own = findOwnWrite(key);
-    if (own != null) {
-      return own;
-    }
-    IntentIndex.Entry unapplied = commits.getUnapplied().findNewestDecided(key);
-    if (unapplied != null) {
-      requireSnapshot(unapplied.intent().getCommitPosition());
-      transaction.dependencyIndex =
-          Math.max(transaction.dependencyIndex, unapplied.intent().getDependencyIndex());
-      return unapplied.write();
-    }
-    VersionChain chain = versions.findChain(key);
-    if (chain == null) {
-      return null;
-    }
-    requireSnapshot(chain.getNewest().commitPosition());
-    return chain.getNewest().write();
-  }
-
-  private @Nullable Write findOwnWrite(byte[] key) {
-    Write write = writes.get(key);
-    return write == null ? transaction.writes.get(key) : write;
+    current.lockKey(new LockRequest(write.key(), LockMode.EXCLUSIVE, write.value() != null));
   }
 
   private byte @Nullable [] readAtSnapshot(byte[] key) {

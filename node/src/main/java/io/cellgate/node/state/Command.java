@@ -40,11 +40,12 @@ public sealed interface Command {
     return switch (tag) {
       case Commit.TAG ->
           new Commit(TransactionId.readFrom(reader), WriteSet.readFrom(reader), reader.readBytes());
-      case Prepare.TAG ->
+      case Prepare.TAG, Prepare.TAG_WITHOUT_RANGES ->
           new Prepare(
               TransactionId.readFrom(reader),
               WriteSet.readFrom(reader),
               reader.readList(ByteReader::readBytes),
+              tag == Prepare.TAG ? reader.readList(RangeLock::readFrom) : List.of(),
               reader.readList(ByteReader::readVarInt));
       case Resolve.TAG -> new Resolve(TransactionId.readFrom(reader), reader.readLong());
       case Fence.TAG -> new Fence(TransactionId.readFrom(reader));
@@ -96,12 +97,20 @@ public sealed interface Command {
   /**
    * This shard's vote to commit.
    *
-   * @param lockedKeys the keys that are locked but not written
+   * @param lockedKeys the keys that are locked exclusively but not written
+   * @param rangeLocks all other locks; a shared key lock is a range of one key
    */
   record Prepare(
-      TransactionId id, WriteSet writeSet, List<byte[]> lockedKeys, List<Integer> participants)
+      TransactionId id,
+      WriteSet writeSet,
+      List<byte[]> lockedKeys,
+      List<RangeLock> rangeLocks,
+      List<Integer> participants)
       implements Command {
-    static final int TAG = 2;
+    static final int TAG = 8;
+
+    /** The first layout, which is only read. */
+    static final int TAG_WITHOUT_RANGES = 2;
 
     @Override
     public int estimateBytes() {
@@ -113,6 +122,7 @@ public sealed interface Command {
       id.writeTo(writer.writeByte(TAG));
       writeSet.writeTo(writer);
       writer.writeList(lockedKeys, (key, output) -> output.writeBytes(key));
+      writer.writeList(rangeLocks, RangeLock::writeTo);
       writer.writeList(participants, (shard, output) -> output.writeVarInt(shard));
     }
   }

@@ -115,7 +115,7 @@ public final class Intent {
     return () -> waiters.remove(waiter);
   }
 
-  void notifyWaiters() {
+  public void notifyWaiters() {
     List<Runnable> notified = List.copyOf(waiters);
     waiters.clear();
     notified.forEach(Runnable::run);

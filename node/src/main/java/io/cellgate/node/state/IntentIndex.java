@@ -9,9 +9,11 @@ import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Intents by key, so that an undecided write blocks its own rows and not its shard. */
@@ -167,6 +169,32 @@ public final class IntentIndex {
       }
     }
     return newest;
+  }
+
+  /** Returns, lazily and in the order of a scan, that write of each key in {@code range}. */
+  public Stream<Entry> findNewestDecided(KeyRange range, boolean descending) {
+    return Stream.iterate(
+        findFirstDecided(range, descending),
+        Objects::nonNull,
+        entry -> findFirstDecided(range.getPartAfter(entry.write().key(), descending), descending));
+  }
+
+  private @Nullable Entry findFirstDecided(KeyRange range, boolean descending) {
+    byte[] firstKey = null;
+    for (byte[] key : range.selectFrom(getEntriesByKey(), descending).keySet()) {
+      if (findNewestIndexed(key) != null) {
+        firstKey = key;
+        break;
+      }
+    }
+    for (Intent intent : largeIntents) {
+      KeyRange remaining = firstKey == null ? range : range.getPartThrough(firstKey, descending);
+      Write write = intent.findFirstWrite(remaining, descending);
+      if (write != null && intent.getCommitPosition() != Intent.UNDECIDED) {
+        firstKey = write.key();
+      }
+    }
+    return firstKey == null ? null : findNewestDecided(firstKey);
   }
 
   private @Nullable Entry findNewestIndexed(byte[] key) {

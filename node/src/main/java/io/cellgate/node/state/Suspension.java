@@ -1,5 +1,7 @@
 package io.cellgate.node.state;
 
+import io.cellgate.core.shard.LockMode;
+
 /** Unwinds a program that must wait. The node runs it again from the start, holding no thread. */
 @SuppressWarnings("serial") // Never serialized.
 public abstract sealed class Suspension extends RuntimeException {
@@ -20,16 +22,28 @@ public abstract sealed class Suspension extends RuntimeException {
     }
   }
 
-  /** Another transaction holds the lock on a key. */
+  /** Another transaction's lock blocks an access to a key. */
   public static final class OnLock extends Suspension {
     private final byte[] key;
+    private final LockMode mode;
+    private final boolean isInsert;
 
-    public OnLock(byte[] key) {
+    public OnLock(byte[] key, LockMode mode, boolean isInsert) {
       this.key = key;
+      this.mode = mode;
+      this.isInsert = isInsert;
     }
 
     public byte[] getKey() {
       return key;
+    }
+
+    public LockMode getMode() {
+      return mode;
+    }
+
+    public boolean isInsert() {
+      return isInsert;
     }
   }
 

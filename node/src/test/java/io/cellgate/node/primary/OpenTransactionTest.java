@@ -3,6 +3,7 @@ package io.cellgate.node.primary;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.shard.KeyRange;
+import io.cellgate.core.shard.LockMode;
 import io.cellgate.node.service.IdleConnection;
 import io.cellgate.transport.protocol.TransactionId;
 import org.junit.jupiter.api.Test;
@@ -16,7 +17,9 @@ class OpenTransactionTest {
 
   @Test
   void lockedKeysCountAsMemory() {
-    assertThat(new LockTable(Runnable::run).tryAcquire(new byte[KEY_BYTES], transaction.owner))
+    assertThat(
+            new LockTable(Runnable::run)
+                .grant(new byte[KEY_BYTES], LockMode.EXCLUSIVE, transaction.owner))
         .isTrue();
     assertThat(transaction.getMemoryBytes()).isGreaterThan(KEY_BYTES);
   }

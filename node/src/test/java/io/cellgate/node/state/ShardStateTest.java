@@ -25,6 +25,7 @@ class ShardStateTest {
           ID,
           new Command.WriteSet(List.of(new Write(KEY, VALUE)), List.of()),
           List.of(),
+          List.of(),
           List.of(0, 1));
 
   private final MemoryEngine engine = new MemoryEngine();
@@ -46,7 +47,8 @@ class ShardStateTest {
     assertThat(state.getInDoubt().findBlocking(KEY, 30)).isNull();
 
     TransactionId nextId = new TransactionId(35, 1);
-    applyCommand(40, new Command.Prepare(nextId, PREPARE.writeSet(), List.of(), List.of(0, 1)));
+    applyCommand(
+        40, new Command.Prepare(nextId, PREPARE.writeSet(), List.of(), List.of(), List.of(0, 1)));
     assertThat(state.getInDoubt().findBlocking(KEY, 40)).isNotNull();
     applyCommand(60, new Command.Resolve(nextId, 50));
     assertThat(state.getInDoubt().findBlocking(KEY, 60)).isNull();
@@ -99,7 +101,8 @@ class ShardStateTest {
             .toList();
     applyCommand(
         10,
-        new Command.Prepare(ID, new Command.WriteSet(writes, List.of()), List.of(), List.of(0, 1)));
+        new Command.Prepare(
+            ID, new Command.WriteSet(writes, List.of()), List.of(), List.of(), List.of(0, 1)));
     LogEntry resolve = new LogEntry(1, 2, 30, new Command.Resolve(ID, 20).encode());
     for (int part = 0; part < 2; part++) {
       assertThat(state.apply(resolve)).isFalse();

@@ -14,6 +14,7 @@ import io.cellgate.core.shard.TransactionOptions;
 import io.cellgate.router.cache.ReadCache;
 import io.cellgate.router.cache.ResultStore;
 import io.cellgate.router.commit.DirectCommits;
+import io.cellgate.router.commit.OpenTransactions;
 import io.cellgate.router.commit.OutcomeLookup;
 import io.cellgate.router.commit.PrimaryTransaction;
 import io.cellgate.router.routing.ClusterMonitor;
@@ -23,7 +24,6 @@ import io.cellgate.transport.Network;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.TransactionId;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -51,7 +51,7 @@ public final class ClusterClient implements Cluster {
 
   private final ClusterMonitor monitor;
   private final EventLoop loop;
-  private final Map<TransactionId, PrimaryTransaction> transactions = new HashMap<>();
+  private final OpenTransactions transactions;
   private final List<ShardLinks> shards;
   private final RetryBudget retryBudget = new RetryBudget();
   private final SlowCallDetector slowCalls;
@@ -69,6 +69,7 @@ public final class ClusterClient implements Cluster {
             .mapToObj(shard -> new ShardLinks(shard, monitor, loop, network, this::onNotification))
             .toList();
     this.readCache = new ReadCache(this, results);
+    this.transactions = new OpenTransactions(this);
     this.directCommits = new DirectCommits(this, loop.nanoTime());
     this.slowCalls = new SlowCallDetector(loop);
     this.strongCuts = new StrongCuts(this);
@@ -173,12 +174,8 @@ public final class ClusterClient implements Cluster {
     return new TransactionId(monitor.getClock().getPosition(), loop.getRandom().nextLong());
   }
 
-  public void register(TransactionId id, PrimaryTransaction transaction) {
-    transactions.put(id, transaction);
-  }
-
-  public void unregister(TransactionId id) {
-    transactions.remove(id);
+  public OpenTransactions getOpenTransactions() {
+    return transactions;
   }
 
   /**
@@ -248,10 +245,7 @@ public final class ClusterClient implements Cluster {
 
   private void onNotification(Request request) {
     if (request instanceof Request.DeadlockProbe probe) {
-      PrimaryTransaction holder = transactions.get(probe.holder());
-      if (holder != null) {
-        holder.onProbe(probe);
-      }
+      transactions.onProbe(probe);
     } else if (request instanceof Request.InDoubt inDoubt) {
       new OutcomeLookup(this, inDoubt).start();
     }

@@ -18,10 +18,12 @@ final class Participant {
 
   boolean opened;
 
-  /** The snapshot at which its reads and locks were last confirmed. */
-  long snapshot;
+  /** The highest cut at which its reads and locks are known to hold. */
+  long validPosition;
 
-  boolean hasReads;
+  /** The number of the last batch that sent it a request. */
+  int lastBatch;
+
   boolean hasLocks;
   boolean hasWrites;
 
@@ -32,15 +34,9 @@ final class Participant {
     this.shard = shard;
   }
 
-  /** Locked rows hold at a later snapshot only if the locks survived, which a failover prevents. */
-  boolean dependsOnSnapshot() {
-    return hasReads || hasLocks;
-  }
-
   void update(Reply.Executed reply) {
     opened = true;
-    snapshot = reply.snapshot();
-    hasReads = reply.hasReads();
+    validPosition = reply.validPosition();
     hasLocks = reply.hasLocks();
     hasWrites = reply.hasWrites();
     firstDiscardedBatch = NO_BATCH;

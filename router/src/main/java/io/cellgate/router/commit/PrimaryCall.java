@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
-import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.router.cluster.ClusterClient;
 import io.cellgate.transport.protocol.NodeLink;
 import io.cellgate.transport.protocol.Reply;
@@ -117,8 +116,8 @@ final class PrimaryCall {
   }
 
   private static boolean isLarge(Request.Execute request) {
-    ShardRequest work = request.work();
-    return work != null && work.arguments().length > MAX_SMALL_ARGUMENT_BYTES;
+    return request.works().stream().mapToLong(work -> work.arguments().length).sum()
+        > MAX_SMALL_ARGUMENT_BYTES;
   }
 
   private void waitForConnection() {

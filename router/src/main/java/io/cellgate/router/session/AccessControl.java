@@ -59,7 +59,7 @@ public final class AccessControl {
   /** Returns null if even the connection of a dropped account may run {@code statement}. */
   private static @Nullable AccessLevel getRequiredLevel(Statement statement, String user) {
     return switch (statement) {
-      case Select select when select.lock() != Select.Lock.NONE -> AccessLevel.READ_WRITE;
+      case Select select when !select.lock().clauses().isEmpty() -> AccessLevel.READ_WRITE;
       case Select select -> select.from() == null ? null : AccessLevel.READ_ONLY;
       case Statement.Insert _, Statement.Update _, Statement.Delete _ -> AccessLevel.READ_WRITE;
       case SessionStatement.Begin begin when begin.consistentSnapshot() -> AccessLevel.READ_ONLY;

@@ -187,7 +187,7 @@ final class CatalogChecks {
 
   private boolean needsPrimary(Statement statement) {
     return readsNewestRows()
-        || !(statement instanceof Select select && select.lock() == Select.Lock.NONE);
+        || !(statement instanceof Select select && select.lock().clauses().isEmpty());
   }
 
   private boolean readsNewestRows() {

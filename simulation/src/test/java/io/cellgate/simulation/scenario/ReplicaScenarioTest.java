@@ -21,6 +21,7 @@ import io.cellgate.simulation.workload.SessionRecord;
 import io.cellgate.simulation.workload.Statement;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
+import io.cellgate.transport.protocol.StatementOptions;
 import io.cellgate.transport.protocol.TransactionId;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -259,10 +260,11 @@ final class ReplicaScenarioTest extends Scenario {
             0,
             Integer.MAX_VALUE,
             snapshot,
-            true,
+            StatementOptions.FIRST,
             SECONDS.toNanos(1),
+            false,
             null,
-            ListProgram.createFullScan(0, Integer.MAX_VALUE));
+            List.of(ListProgram.createFullScan(0, Integer.MAX_VALUE)));
 
     assertThat(callDirectly(oldPrimary, read)).isInstanceOf(Reply.Unavailable.class);
   }

@@ -1,5 +1,6 @@
 package io.cellgate.sql.ast;
 
+import io.cellgate.core.shard.Locking;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -35,10 +36,13 @@ public record Select(
 
   public record OrderItem(Expression expression, boolean descending) {}
 
-  /** The locking clause. */
-  public enum Lock {
-    NONE,
-    FOR_SHARE,
-    FOR_UPDATE
+  /** The locking clauses. */
+  public record Lock(List<LockClause> clauses) {
+    public static final Lock NONE = new Lock(List.of());
+    public static final Lock FOR_UPDATE =
+        new Lock(List.of(new LockClause(Locking.EXCLUSIVE, List.of())));
   }
+
+  /** {@code tables} are those after OF; without any, the clause applies to all. */
+  public record LockClause(Locking locking, List<TableName> tables) {}
 }

@@ -15,8 +15,8 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the primary keys of the rows to update or delete, and then changes those rows in that
- * order. If one of them changes in between, the transaction fails with a conflict.
+ * Locks the rows to update or delete and collects their primary keys, and then changes those rows
+ * in that order.
  */
 final class ModifyByKeysExecution extends WriteExecution implements RowSink {
   private final Operation.ModifyByKeys modify;

@@ -3,6 +3,7 @@ package io.cellgate.sql.execution;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
+import io.cellgate.core.shard.Transaction;
 import io.cellgate.sql.plan.EncodedProgram;
 import io.cellgate.sql.plan.Operation;
 import io.cellgate.sql.program.Aggregation;
@@ -11,6 +12,7 @@ import io.cellgate.sql.program.PageLimits;
 import io.cellgate.sql.program.ProgramDecoder;
 import io.cellgate.sql.program.Projection;
 import io.cellgate.sql.program.ScanArguments;
+import io.cellgate.sql.program.UnlockProgram;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -32,6 +34,9 @@ final class QueryCursor {
   private long rowIndex;
   private boolean finished;
 
+  /** The sort key of the row that reached the limit, if shards must release locks beyond it. */
+  private byte @Nullable [] lastLockedKey;
+
   /** {@code endsStatement} is false if the rows are the input of a write, not a client's result. */
   QueryCursor(Operation.Query query, StepwiseExecution execution, boolean endsStatement) {
     this.query = query;
@@ -42,6 +47,10 @@ final class QueryCursor {
     long limit = execution.context.evaluateRowCount(query.limit(), absentLimit);
     offset = execution.context.evaluateRowCount(query.offset(), 0);
     endIndex = limit == 0 ? 0 : offset + Math.min(limit, Long.MAX_VALUE - offset);
+    if (execution.context.session() instanceof Transaction transaction
+        && query.program().readsSnapshot()) {
+      transaction.requireSnapshot();
+    }
     openStreams();
     rows = createStages();
   }
@@ -63,9 +72,27 @@ final class QueryCursor {
       if (rowIndex++ >= offset) {
         sink.writeRow(row.buffer(), row.offset(), row.length());
       }
+      if (rowIndex == endIndex && query.program().mergesByKey()) {
+        lastLockedKey = row.sortKey();
+      }
     }
-    finished = true;
+    // An autocommit statement is about to release all its locks.
+    if (lastLockedKey == null || streams.size() == 1 || execution.context.commit()) {
+      finished = true;
+    } else {
+      unlockSurplus(lastLockedKey);
+    }
     return true;
+  }
+
+  private void unlockSurplus(byte[] lastSortKey) {
+    boolean descending = query.route().path().descending();
+    execution.sendBatch(
+        streams.stream()
+            .map(stream -> UnlockProgram.createRequest(stream.shard, lastSortKey, descending))
+            .toList(),
+        false,
+        _ -> finished = true);
   }
 
   boolean isFinished() {
@@ -100,7 +127,10 @@ final class QueryCursor {
           new GroupMerge(
               source, aggregation, query, execution.context.parameters(), execution.memory);
     } else {
-      source = combineShards(projection.sorted() && !projection.sortKeys().isEmpty());
+      source =
+          combineShards(
+              query.program().mergesByKey()
+                  || (projection.sorted() && !projection.sortKeys().isEmpty()));
     }
     if (projection.distinct()) {
       source = new DistinctFilter(source, execution.memory);

@@ -12,11 +12,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The pages of one shard that the router has not yet consumed. */
 final class ShardStream implements RowSource {
+  final int shard;
   private final QueryMemory memory;
   private final Deque<RowBuffer> pages = new ArrayDeque<>(2);
   private @Nullable ShardRequest nextRequest;
 
   ShardStream(ShardRequest firstRequest, QueryMemory memory) {
+    this.shard = firstRequest.shard();
     this.nextRequest = firstRequest;
     this.memory = memory;
   }

@@ -1,5 +1,8 @@
 package io.cellgate.sql.parser;
 
+import io.cellgate.core.shard.LockMode;
+import io.cellgate.core.shard.Locking;
+import io.cellgate.core.shard.Locking.WaitPolicy;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.ast.Literal;
@@ -11,9 +14,6 @@ import io.cellgate.sql.ast.TableSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Parses SELECT, INSERT, REPLACE, UPDATE and DELETE. */
@@ -75,7 +75,7 @@ final class QueryParser {
         orderBy,
         limit,
         offset,
-        parseLock(from),
+        parseLock(),
         tokens.getHints().maxExecutionMillis());
   }
 
@@ -243,30 +243,27 @@ final class QueryParser {
     return count;
   }
 
-  private static Stream<String> getTableAliases(@Nullable TableSource source) {
-    return switch (source) {
-      case null -> Stream.empty();
-      case TableSource.Table table ->
-          Stream.of(Objects.requireNonNullElse(table.alias(), table.name().name()));
-      case TableSource.Join join ->
-          Stream.concat(getTableAliases(join.left()), getTableAliases(join.right()));
-      case TableSource.Derived derived -> Stream.of(derived.alias());
-      case TableSource.Inline inline -> Stream.of(inline.alias());
-    };
-  }
-
-  private Select.Lock parseLock(@Nullable TableSource from) {
-    if (tokens.accept("FOR")) {
-      boolean isExclusive = tokens.expectAny("UPDATE", "SHARE").equals("UPDATE");
-      if (tokens.accept("OF")
-          && !Set.copyOf(tokens.readList(tokens::readIdentifier))
-              .equals(getTableAliases(from).collect(Collectors.toSet()))) {
-        throw SqlError.unsupported(
-            "a locking clause whose OF does not name exactly the query's tables");
+  private Select.Lock parseLock() {
+    List<Select.LockClause> clauses = new ArrayList<>();
+    while (true) {
+      if (tokens.accept("FOR")) {
+        LockMode mode =
+            tokens.expectAny("UPDATE", "SHARE").equals("UPDATE")
+                ? LockMode.EXCLUSIVE
+                : LockMode.SHARED;
+        List<TableName> tables =
+            tokens.accept("OF") ? tokens.readList(tokens::readTableName) : List.of();
+        WaitPolicy waitPolicy =
+            tokens.accept("NOWAIT")
+                ? WaitPolicy.NOWAIT
+                : tokens.accept("SKIP", "LOCKED") ? WaitPolicy.SKIP_LOCKED : WaitPolicy.WAIT;
+        clauses.add(new Select.LockClause(new Locking(mode, waitPolicy), tables));
+      } else if (tokens.accept("LOCK", "IN", "SHARE", "MODE")) {
+        clauses.add(new Select.LockClause(Locking.SHARED, List.of()));
+      } else {
+        return new Select.Lock(List.copyOf(clauses));
       }
-      return isExclusive ? Select.Lock.FOR_UPDATE : Select.Lock.FOR_SHARE;
     }
-    return tokens.accept("LOCK", "IN", "SHARE", "MODE") ? Select.Lock.FOR_SHARE : Select.Lock.NONE;
   }
 
   private Statement parseInsert() {

@@ -24,7 +24,7 @@ final class ModifyPlanner {
   private final FromClause from;
   private final BoundTable table;
 
-  /** The SELECT of the primary keys of the rows to change. */
+  /** The locking SELECT of the primary keys of the rows to change. */
   private final Select keySelect;
 
   private ModifyPlanner(
@@ -52,7 +52,7 @@ final class ModifyPlanner {
             orderBy,
             limit,
             null,
-            Select.Lock.NONE,
+            Select.Lock.FOR_UPDATE,
             0);
   }
 

@@ -10,6 +10,7 @@ import io.cellgate.sql.program.Projection;
 import io.cellgate.sql.program.RowOutput;
 import io.cellgate.sql.program.SelectProgram;
 import io.cellgate.sql.program.SortKey;
+import io.cellgate.sql.program.TableScan;
 import io.cellgate.sql.type.TypeKind;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -128,9 +129,16 @@ final class SelectPlanner {
       List<BoundExpression> nodeOutputs,
       @Nullable BoundExpression groupFilter,
       Projection projection) {
-    // There are no shared locks. An exclusive one gives FOR SHARE at least its guarantee.
-    boolean locking = select.lock() != Select.Lock.NONE && from.getInlineRows() == null;
-    SelectProgram program = new SelectProgram(join.scans(), locking, rowOutput);
+    List<TableScan> scans = LockPlanner.addLocking(join.scans(), select.lock(), from);
+    boolean mergesByKey =
+        scans.size() == 1
+            && scans.getFirst().locking() != null
+            && select.limit() != null
+            && rowOutput instanceof Projection
+            && projection.sorted()
+            && !projection.distinct()
+            && !ShardRouting.isSingleShard(route, scans.getFirst());
+    SelectProgram program = new SelectProgram(scans, mergesByKey, rowOutput);
     return new Operation.Query(
         route,
         program,

@@ -7,6 +7,7 @@ import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.KeyRange;
+import io.cellgate.core.shard.Locking;
 import io.cellgate.core.shard.ShardView;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.ConstantFolding;
@@ -31,15 +32,12 @@ final class JoinScanner {
   private static final int EVALUATIONS_BEFORE_FOLDING = 16;
 
   private final List<TableScan> scans;
-  private final boolean locking;
+  private final boolean mergesByKey;
   private final ShardView view;
   private final ScanArguments arguments;
   private final PageBudget budget;
   private final PageWriter page;
   private final JoinedRow row;
-
-  /** The primary key of each level's current row, unless that is locked or a row of NULLs. */
-  private final byte[] @Nullable [] unlockedKeys;
 
   private final boolean[] matched;
   private final @Nullable Lookup[] lastLookups;
@@ -53,19 +51,18 @@ final class JoinScanner {
 
   JoinScanner(
       List<TableScan> scans,
-      boolean locking,
+      boolean mergesByKey,
       ShardView view,
       ScanArguments arguments,
       PageBudget budget,
       PageWriter page) {
     this.scans = scans;
-    this.locking = locking;
+    this.mergesByKey = mergesByKey;
     this.view = view;
     this.arguments = arguments;
     this.budget = budget;
     this.page = page;
     row = new JoinedRow(scans);
-    unlockedKeys = new byte[scans.size()][];
     matched = new boolean[scans.size()];
     lastLookups = new Lookup[scans.size()];
   }
@@ -93,7 +90,7 @@ final class JoinScanner {
   /** Like the other scanning methods, returns false if the page ends. */
   private boolean scanLevel(int level) {
     if (level == scans.size()) {
-      return emitRow();
+      return page.addRow(row);
     }
     TableScan scan = scans.get(level);
     List<KeySpan> spans = level == 0 ? arguments.spans() : computeSpans(scan);
@@ -109,7 +106,6 @@ final class JoinScanner {
       return true;
     }
     row.setNullRow(level);
-    unlockedKeys[level] = null;
     return !satisfiesAll(scan.filters())
         || scanLevel(level + 1)
         || stopAt(level, spans.size(), null);
@@ -129,8 +125,9 @@ final class JoinScanner {
     }
     TableScan scan = scans.get(level);
     if (span.end() == null) {
+      startEntry(span.start());
       byte[] value = readSingleKey(level, span.start());
-      boolean proceeds = value == null || visitEntry(level, span.start(), value, true);
+      boolean proceeds = value == null || visitEntry(level, span.start(), value);
       resumePositions.clear();
       return proceeds || stopAt(level, spanIndex, null);
     }
@@ -138,10 +135,14 @@ final class JoinScanner {
     byte[] resumeKey = resume == null ? null : resume.key();
     KeySpan remaining = resumeKey == null ? span : span.getPartFrom(resumeKey, descending);
     KeyRange range = new KeyRange(remaining.start(), requireNonNull(remaining.end()));
-    try (Cursor cursor = view.scan(range, descending)) {
+    Locking locking = getEntryLocking(scan);
+    try (Cursor cursor =
+        locking == null
+            ? view.scan(range, descending)
+            : view.getLockingReader().scan(range, descending, locking)) {
       cursor.stopAtTombstones();
       // Most scans do not need their keys, and fetching one costs as much as fetching the row.
-      boolean needsKeys = locking || scan.indexOnly();
+      boolean needsKeys = locking != null || scan.indexOnly();
       // The charge for the span covers its first entry.
       for (boolean isFirst = true; cursor.advance(); isFirst = false) {
         if (!isFirst && !chargeKey()) {
@@ -153,7 +154,8 @@ final class JoinScanner {
           continue;
         }
         byte[] key = needsKeys ? cursor.getKey() : EncodedRow.NO_KEY;
-        boolean proceeds = visitEntry(level, key, cursor.getValue(), false);
+        startEntry(key);
+        boolean proceeds = visitEntry(level, key, cursor.getValue());
         resumePositions.clear();
         if (!proceeds) {
           return stopAt(level, spanIndex, cursor.getKey());
@@ -167,31 +169,44 @@ final class JoinScanner {
   private byte @Nullable [] readSingleKey(int level, byte[] key) {
     Lookup lookup = lastLookups[level];
     if (lookup == null || !Arrays.equals(lookup.key, key)) {
-      boolean locksFirst = locking && scans.get(level).path().index().isPrimary();
-      lookup = new Lookup(key, readValue(key, locksFirst));
+      lookup = new Lookup(key, readValue(key, getEntryLocking(scans.get(level))));
       lastLookups[level] = lookup;
     }
     return lookup.value;
   }
 
-  private boolean visitEntry(int level, byte[] key, byte[] value, boolean isSingleKey) {
+  private static @Nullable Locking getEntryLocking(TableScan scan) {
+    Locking locking = scan.locking();
+    return locking == null || scan.path().index().isPrimary() ? locking : locking.getIndexLocking();
+  }
+
+  private void startEntry(byte[] key) {
+    if (mergesByKey) {
+      view.getLockingReader().setScanKey(key);
+      page.setSortKey(UnlockProgram.orientKey(key, scans.getFirst().path().descending()));
+    }
+  }
+
+  private boolean visitEntry(int level, byte[] key, byte[] value) {
     TableScan scan = scans.get(level);
-    if (scan.path().index().isPrimary()) {
-      unlockedKeys[level] = isSingleKey ? null : key;
+    boolean isPrimary = scan.path().index().isPrimary();
+    if (isPrimary) {
       setStoredRow(level, value);
     } else if (scan.indexOnly()) {
-      unlockedKeys[level] = value;
       row.setIndexEntry(level, key, value);
     } else {
-      boolean locksFirst = locking && (isSingleKey || scan.filters().isEmpty());
-      unlockedKeys[level] = locksFirst ? null : value;
-      setStoredRow(level, readIndexedRow(scan, value, locksFirst));
+      setStoredRow(level, readIndexedRow(scan, value));
     }
-    if (!satisfiesAll(scan.joinConditions())) {
+    // A row that matches an outer join prevents a row of NULLs, even if the filters reject it.
+    if (!satisfiesAll(scan.outer() ? scan.joinConditions() : scan.filters())) {
+      return true;
+    }
+    Locking locking = scan.locking();
+    if (locking != null && !view.getLockingReader().lockRow(isPrimary ? key : value, locking)) {
       return true;
     }
     matched[level] = true;
-    return !satisfiesAll(scan.filters()) || scanLevel(level + 1);
+    return (scan.outer() && !satisfiesAll(scan.filters())) || scanLevel(level + 1);
   }
 
   private void setStoredRow(int level, byte[] rowBytes) {
@@ -199,32 +214,19 @@ final class JoinScanner {
     row.setStoredRow(level, rowBytes);
   }
 
-  /** Writers of a hot row queue if they lock it before reading it, and otherwise conflict. */
-  private byte @Nullable [] readValue(byte[] key, boolean locksFirst) {
-    return locksFirst ? view.getForUpdate(key) : view.get(key);
+  private byte @Nullable [] readValue(byte[] key, @Nullable Locking locking) {
+    return locking == null ? view.get(key) : view.getLockingReader().get(key, locking);
   }
 
-  private byte[] readIndexedRow(TableScan scan, byte[] primaryKey, boolean locksFirst) {
+  private byte[] readIndexedRow(TableScan scan, byte[] primaryKey) {
     budget.chargeKeys(1);
-    byte[] rowBytes = readValue(primaryKey, locksFirst);
+    byte[] rowBytes = readValue(primaryKey, scan.locking());
     if (rowBytes == null) {
       throw ClusterError.INTERNAL.toException(
           "Index '%s' of table '%s' has an entry without a row"
               .formatted(scan.path().index().name(), scan.getDefinition().name()));
     }
     return rowBytes;
-  }
-
-  private boolean emitRow() {
-    for (int level = 0; locking && level < unlockedKeys.length; level++) {
-      byte[] primaryKey = unlockedKeys[level];
-      if (primaryKey != null) {
-        // The node does not return from this call if the row changed since the scan read it.
-        view.getForUpdate(primaryKey);
-        unlockedKeys[level] = null;
-      }
-    }
-    return page.addRow(row);
   }
 
   private boolean satisfiesAll(List<BoundExpression> conditions) {

@@ -2,6 +2,8 @@ package io.cellgate.sql.program;
 
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.shard.LockMode;
+import io.cellgate.core.shard.Locking;
 import io.cellgate.core.shard.ShardProgram;
 import io.cellgate.core.shard.ShardView;
 import java.util.List;
@@ -21,8 +23,16 @@ public record ModifyProgram(TableScan scan, @Nullable RowUpdate update) implemen
     PageWriter page =
         new ModifyPage(
             new TableWriter(scan.getDefinition(), view), update, scanArguments, budget, output);
-    return new JoinScanner(List.of(scan), true, view, scanArguments, budget, page)
+    return new JoinScanner(
+            List.of(scan.withLocking(getLocking())), false, view, scanArguments, budget, page)
         .scanPage(continuation);
+  }
+
+  /** As in InnoDB, only an UPDATE that scans the table has semi-consistent reads. */
+  private Locking getLocking() {
+    return update != null && scan.path().index().isPrimary()
+        ? new Locking(LockMode.EXCLUSIVE, Locking.WaitPolicy.WAIT_IF_MATCHING)
+        : Locking.EXCLUSIVE;
   }
 
   public byte[] encode() {

@@ -8,6 +8,9 @@ interface PageWriter {
   /** Returns false if no further row is needed, on this or a later page. */
   boolean addRow(JoinedRow row);
 
+  /** Replaces the sort key of the rows that follow. */
+  default void setSortKey(byte[] sortKey) {}
+
   /** Writes what {@link #addRow} held back. */
   void finishPage();
 

@@ -16,7 +16,8 @@ public final class ProgramDecoder implements ShardProgram.Decoder {
     SELECT,
     INSERT,
     MODIFY,
-    EXPORT;
+    EXPORT,
+    UNLOCK;
 
     ByteWriter startProgram() {
       return new ByteWriter().writeEnum(this);
@@ -36,6 +37,7 @@ public final class ProgramDecoder implements ShardProgram.Decoder {
       }
       case EXPORT ->
           ValueBudget.limitProgram(ValueBudget.limitProgram(ExportProgram.readFrom(reader)));
+      case UNLOCK -> new UnlockProgram();
       case MODIFY -> addScopes(ModifyProgram.readFrom(reader), true);
     };
   }

@@ -26,6 +26,8 @@ final class ProjectionPage implements PageWriter {
   /** An earlier page wrote {@code rowLimit} rows at or below this key. */
   private byte @Nullable [] cutoffKey;
 
+  private byte @Nullable [] scanSortKey;
+
   ProjectionPage(
       Projection projection, ScanArguments arguments, PageBudget budget, ByteWriter output) {
     this.projection = projection;
@@ -49,8 +51,16 @@ final class ProjectionPage implements PageWriter {
   }
 
   @Override
+  public void setSortKey(byte[] sortKey) {
+    scanSortKey = sortKey;
+  }
+
+  @Override
   public boolean addRow(JoinedRow row) {
-    byte[] sortKey = projection.encodeSortKey(row, arguments.parameters(), scratch);
+    byte[] sortKey =
+        scanSortKey != null
+            ? scanSortKey
+            : projection.encodeSortKey(row, arguments.parameters(), scratch);
     if (cutoffKey != null && Arrays.compareUnsigned(sortKey, cutoffKey) >= 0) {
       return true;
     }

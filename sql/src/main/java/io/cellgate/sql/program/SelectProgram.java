@@ -12,10 +12,22 @@ import org.jspecify.annotations.Nullable;
  * Joins, filters and then projects or aggregates the rows of one shard. It takes {@link
  * ScanArguments} and outputs {@link EncodedRow}s.
  *
- * @param locking whether it locks the rows that pass the filters
+ * @param mergesByKey whether each row's sort key is its key in the scanned index, as {@link
+ *     UnlockProgram} needs it
  */
-public record SelectProgram(List<TableScan> scans, boolean locking, RowOutput rowOutput)
+public record SelectProgram(List<TableScan> scans, boolean mergesByKey, RowOutput rowOutput)
     implements ShardProgram {
+
+  /** Returns whether any table is read with locks. */
+  public boolean locking() {
+    return scans.stream().anyMatch(scan -> scan.locking() != null);
+  }
+
+  /** Returns whether any table is read without locks. */
+  public boolean readsSnapshot() {
+    return scans.stream().anyMatch(scan -> scan.locking() == null);
+  }
+
   @Override
   public byte @Nullable [] execute(
       ShardView view, byte[] arguments, byte @Nullable [] continuation, ByteWriter output) {
@@ -28,7 +40,7 @@ public record SelectProgram(List<TableScan> scans, boolean locking, RowOutput ro
           case Aggregation aggregation ->
               new AggregationPage(aggregation, scanArguments, budget, output);
         };
-    return new JoinScanner(scans, locking, view, scanArguments, budget, page)
+    return new JoinScanner(scans, mergesByKey, view, scanArguments, budget, page)
         .scanPage(continuation);
   }
 
@@ -37,7 +49,7 @@ public record SelectProgram(List<TableScan> scans, boolean locking, RowOutput ro
     List<TableScan> nodeScans = new ArrayList<>(scans);
     nodeScans.set(0, scans.getFirst().removeKeyConditions());
     ByteWriter writer = ProgramDecoder.Kind.SELECT.startProgram();
-    writer.writeList(nodeScans, TableScan::writeTo).writeBoolean(locking);
+    writer.writeList(nodeScans, TableScan::writeTo).writeBoolean(mergesByKey);
     rowOutput.writeTo(writer.writeBoolean(rowOutput instanceof Aggregation));
     return writer.toByteArray();
   }

@@ -2,9 +2,11 @@ package io.cellgate.sql.program;
 
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.shard.Locking;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.schema.TableDefinition;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One level of a nested-loop join.
@@ -13,6 +15,7 @@ import java.util.List;
  * @param indexOnly whether the entries of a secondary index have all the columns that are read
  * @param outer whether a row of NULLs stands in when no row satisfies {@code joinConditions}
  * @param filters apply to the joined row, after any extension with NULLs
+ * @param locking null for a read of the snapshot
  */
 public record TableScan(
     GuardedTable table,
@@ -21,7 +24,27 @@ public record TableScan(
     boolean indexOnly,
     boolean outer,
     List<BoundExpression> joinConditions,
-    List<BoundExpression> filters) {
+    List<BoundExpression> filters,
+    @Nullable Locking locking) {
+
+  public TableScan(
+      GuardedTable table,
+      int firstSlot,
+      AccessPath path,
+      boolean indexOnly,
+      boolean outer,
+      List<BoundExpression> joinConditions,
+      List<BoundExpression> filters) {
+    this(table, firstSlot, path, indexOnly, outer, joinConditions, filters, null);
+  }
+
+  /** A locking scan reads the rows themselves, since they have the locks. */
+  public TableScan withLocking(@Nullable Locking newLocking) {
+    boolean readsOnlyIndex = indexOnly && newLocking == null;
+    return new TableScan(
+        table, firstSlot, path, readsOnlyIndex, outer, joinConditions, filters, newLocking);
+  }
+
   public TableDefinition getDefinition() {
     return table.definition();
   }
@@ -29,7 +52,8 @@ public record TableScan(
   /** Returns this scan without its key conditions, for a node that is sent the spans. */
   public TableScan removeKeyConditions() {
     AccessPath wholeIndex = new AccessPath(path.index(), List.of(), path.descending());
-    return new TableScan(table, firstSlot, wholeIndex, indexOnly, outer, joinConditions, filters);
+    return new TableScan(
+        table, firstSlot, wholeIndex, indexOnly, outer, joinConditions, filters, locking);
   }
 
   void writeTo(ByteWriter writer) {
@@ -40,6 +64,7 @@ public record TableScan(
     writer
         .writeList(joinConditions, BoundExpression::writeTo)
         .writeList(filters, BoundExpression::writeTo);
+    Optionals.write(writer, locking, Locking::writeTo);
   }
 
   static TableScan readFrom(ByteReader reader) {
@@ -50,6 +75,7 @@ public record TableScan(
         reader.readBoolean(),
         reader.readBoolean(),
         reader.readList(BoundExpression::readFrom),
-        reader.readList(BoundExpression::readFrom));
+        reader.readList(BoundExpression::readFrom),
+        Optionals.read(reader, Locking::readFrom));
   }
 }

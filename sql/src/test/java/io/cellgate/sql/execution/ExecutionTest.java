@@ -84,15 +84,16 @@ class ExecutionTest {
 
   @Test
   void writesByPrimaryKeyLockBeforeReadingAndCommitInOneRequest() {
-    for (String sql :
-        List.of(
-            "UPDATE stock SET quantity = quantity - 1 WHERE id = 17 AND quantity > 0",
-            "INSERT INTO stock VALUES (17, 1, '') ON DUPLICATE KEY UPDATE quantity = quantity + 1")) {
-      cluster.startRecording();
-      database.run(sql);
-      assertThat(getBatchSizes()).containsExactly(1);
-      assertThat(cluster.getOperations()).containsExactly("requireValue", "getForUpdate", "put");
-    }
+    cluster.startRecording();
+    database.run("UPDATE stock SET quantity = quantity - 1 WHERE id = 17 AND quantity > 0");
+    assertThat(getBatchSizes()).containsExactly(1);
+    assertThat(cluster.getOperations())
+        .containsExactly("requireValue", "lockingGet", "lockRow", "put");
+    cluster.startRecording();
+    database.run(
+        "INSERT INTO stock VALUES (17, 1, '') ON DUPLICATE KEY UPDATE quantity = quantity + 1");
+    assertThat(getBatchSizes()).containsExactly(1);
+    assertThat(cluster.getOperations()).containsExactly("requireValue", "getForUpdate", "put");
     assertThat(database.run("SELECT quantity FROM stock WHERE id = 17")).containsExactly("7");
   }
 
@@ -213,7 +214,7 @@ class ExecutionTest {
   @Test
   void forUpdateLocksExactlyTheMatchingRows() {
     database.run("SELECT id FROM stock WHERE quantity = 3 FOR UPDATE", database.beginTransaction());
-    assertThat(cluster.getOperations()).filteredOn("getForUpdate"::equals).hasSize(40);
+    assertThat(cluster.getOperations()).filteredOn("lockRow"::equals).hasSize(40);
   }
 
   @Test

@@ -133,9 +133,6 @@ final class MemorySession implements Transaction {
 
   private List<Page> executeBatch(List<ShardRequest> requests) {
     assertThat(requests).isNotEmpty();
-    if (!readOnly) {
-      assertThat(requests.stream().map(ShardRequest::shard)).doesNotHaveDuplicates();
-    }
     cluster.recordBatch(requests);
     takeSnapshot();
     return requests.stream().map(this::executeRequest).toList();

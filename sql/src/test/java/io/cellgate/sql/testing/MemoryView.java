@@ -3,6 +3,8 @@ package io.cellgate.sql.testing;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.KeyRange;
+import io.cellgate.core.shard.Locking;
+import io.cellgate.core.shard.LockingReader;
 import io.cellgate.core.shard.ShardView;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -18,7 +20,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One session's snapshot of one shard, with its locks, guards and uncommitted writes. */
-final class MemoryView implements ShardView {
+final class MemoryView implements ShardView, LockingReader {
   /** Stands for the node's exceptions that suspend a program. */
   static final class SuspendedException extends RuntimeException {
     private static final long serialVersionUID = 1L;
@@ -95,6 +97,38 @@ final class MemoryView implements ShardView {
   @Override
   public long getRecoveryEpoch() {
     return shard.recoveryEpoch;
+  }
+
+  @Override
+  public LockingReader getLockingReader() {
+    return this;
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key, Locking locking) {
+    startOperation("lockingGet");
+    lockKey(key);
+    return readKey(key);
+  }
+
+  @Override
+  public Cursor scan(KeyRange range, boolean descending, Locking locking) {
+    return scan(range, descending);
+  }
+
+  @Override
+  public boolean lockRow(byte[] key, Locking locking) {
+    startOperation("lockRow");
+    lockKey(key);
+    return true;
+  }
+
+  @Override
+  public void setScanKey(byte[] scanKey) {}
+
+  @Override
+  public void unlockSurplus(KeyRange range) {
+    startOperation("unlockSurplus");
   }
 
   @Override

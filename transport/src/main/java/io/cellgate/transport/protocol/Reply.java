@@ -28,13 +28,7 @@ public sealed interface Reply extends Message {
       case LastPosition.TAG -> new LastPosition(reader.readLong());
       case TooOld.TAG -> new TooOld(reader.readLong());
       case Failed.TAG -> new Failed(DatabaseException.readFrom(reader));
-      case Executed.TAG ->
-          new Executed(
-              readFrom(reader),
-              reader.readLong(),
-              reader.readBoolean(),
-              reader.readBoolean(),
-              reader.readBoolean());
+      case Executed.TAG -> Executed.readFields(reader);
       case Outcome.TAG -> Outcome.readFields(reader);
       case Unavailable.TAG -> new Unavailable(reader.readBoolean());
       case Size.TAG -> new Size(reader.readVarLong());
@@ -205,24 +199,42 @@ public sealed interface Reply extends Message {
   }
 
   /**
-   * A batch ran, and the transaction is still open on the node.
+   * A batch ran, and the transaction has not failed on the node.
    *
-   * @param result {@link Rows}, {@link Failed} or {@link TooOld}
-   * @param hasReads whether it has read without locks here, so that a new snapshot needs validation
+   * @param pages one for each program, unless there is an {@code error}
+   * @param validPosition the highest cut at which the transaction's reads and locks here hold
+   * @param hasUnlockedReads whether the batch must run again for a cut above that
    */
   record Executed(
-      Reply result, long snapshot, boolean hasReads, boolean hasLocks, boolean hasWrites)
+      List<Page> pages,
+      @Nullable DatabaseException error,
+      long snapshot,
+      long validPosition,
+      boolean hasUnlockedReads,
+      boolean hasLocks,
+      boolean hasWrites)
       implements Reply {
     static final int TAG = 5;
 
     @Override
     public void writeTo(ByteWriter writer) {
-      result.writeTo(writer.writeByte(TAG));
-      writer
-          .writeLong(snapshot)
-          .writeBoolean(hasReads)
-          .writeBoolean(hasLocks)
-          .writeBoolean(hasWrites);
+      writer.writeByte(TAG).writeList(pages, Page::writeTo).writeBoolean(error != null);
+      if (error != null) {
+        error.writeTo(writer);
+      }
+      writer.writeLong(snapshot).writeLong(validPosition);
+      writer.writeBoolean(hasUnlockedReads).writeBoolean(hasLocks).writeBoolean(hasWrites);
+    }
+
+    private static Executed readFields(ByteReader reader) {
+      return new Executed(
+          reader.readList(Page::readFrom),
+          reader.readBoolean() ? DatabaseException.readFrom(reader) : null,
+          reader.readLong(),
+          reader.readLong(),
+          reader.readBoolean(),
+          reader.readBoolean(),
+          reader.readBoolean());
     }
   }
 

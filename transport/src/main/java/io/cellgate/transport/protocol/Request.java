@@ -53,6 +53,8 @@ public sealed interface Request extends Message {
               reader.readList(ByteReader::readVarInt),
               reader.readList(ShardRequest::readFrom));
       case CancelBatch.TAG -> new CancelBatch(TransactionId.readFrom(reader));
+      case UnlockRanges.TAG -> new UnlockRanges(TransactionId.readFrom(reader));
+      case RetainHistory.TAG -> new RetainHistory(reader.readLong());
       case Rollback.TAG -> new Rollback(TransactionId.readFrom(reader));
       case Resolve.TAG -> new Resolve(TransactionId.readFrom(reader), reader.readLong());
       case GetTransactionStatus.TAG ->
@@ -345,11 +347,11 @@ public sealed interface Request extends Message {
    * @param opens whether the request may create the transaction
    * @param batch increases within a transaction; repeating a number replaces that attempt
    * @param firstDiscardedBatch writes from this batch on were rolled back
-   * @param snapshot if it is above the previous one, earlier reads are validated first
-   * @param mayAdvance whether the node may move the snapshot, since no other shard was read or
-   *     locked
-   * @param commitId if present, the node commits after the last page
-   * @param work null to validate only
+   * @param snapshot if it is above the previous one, earlier reads are validated first. The node
+   *     raises it as far as the programs need
+   * @param ends whether the node ends the transaction after the last page
+   * @param commitId if present, it ends with a commit of its writes, and has one program
+   * @param works run in order; without any, the node only confirms reads and locks
    */
   record Execute(
       TransactionId owner,
@@ -357,10 +359,11 @@ public sealed interface Request extends Message {
       int batch,
       int firstDiscardedBatch,
       long snapshot,
-      boolean mayAdvance,
+      StatementOptions statement,
       long waitNanos,
+      boolean ends,
       @Nullable TransactionId commitId,
-      @Nullable ShardRequest work)
+      List<ShardRequest> works)
       implements ForPrimary {
     static final int TAG = 6;
 
@@ -368,15 +371,12 @@ public sealed interface Request extends Message {
     public void writeTo(ByteWriter writer) {
       owner.writeTo(writer.writeByte(TAG));
       writer.writeBoolean(opens).writeVarInt(batch).writeVarInt(firstDiscardedBatch);
-      writer.writeLong(snapshot).writeBoolean(mayAdvance).writeVarLong(waitNanos);
-      writer.writeBoolean(commitId != null);
+      statement.writeTo(writer.writeLong(snapshot));
+      writer.writeVarLong(waitNanos).writeBoolean(ends).writeBoolean(commitId != null);
       if (commitId != null) {
         commitId.writeTo(writer);
       }
-      writer.writeBoolean(work != null);
-      if (work != null) {
-        work.writeTo(writer);
-      }
+      writer.writeList(works, ShardRequest::writeTo);
     }
 
     private static Execute readFields(ByteReader reader) {
@@ -386,10 +386,11 @@ public sealed interface Request extends Message {
           reader.readVarInt(),
           reader.readVarInt(),
           reader.readLong(),
-          reader.readBoolean(),
+          StatementOptions.readFrom(reader),
           reader.readVarLong(),
+          reader.readBoolean(),
           reader.readBoolean() ? TransactionId.readFrom(reader) : null,
-          reader.readBoolean() ? ShardRequest.readFrom(reader) : null);
+          reader.readList(ShardRequest::readFrom));
     }
   }
 
@@ -441,6 +442,29 @@ public sealed interface Request extends Message {
     @Override
     public void writeTo(ByteWriter writer) {
       owner.writeTo(writer.writeByte(TAG));
+    }
+  }
+
+  /** Releases the range locks of a batch at READ COMMITTED. Not answered. */
+  record UnlockRanges(TransactionId owner) implements ForPrimary {
+    static final int TAG = 13;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      owner.writeTo(writer.writeByte(TAG));
+    }
+  }
+
+  /** Keeps a snapshot readable for a transaction that may still come here. Not answered. */
+  record RetainHistory(long snapshot) implements ForPrimary {
+    /** The request is in force for a few of these intervals. */
+    public static final long INTERVAL_NANOS = 1_000_000_000L;
+
+    static final int TAG = 14;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TAG).writeLong(snapshot);
     }
   }
 

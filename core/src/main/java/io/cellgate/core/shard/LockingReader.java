@@ -1,0 +1,29 @@
+package io.cellgate.core.shard;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads current rows, and waits for uncommitted changes and inserts. The snapshot moves forward to
+ * cover what it returns.
+ *
+ * <p>REPEATABLE READ and SERIALIZABLE lock everything that is visited, absent keys included. READ
+ * COMMITTED locks only what is passed to {@link #lockRow}.
+ */
+public interface LockingReader {
+  byte @Nullable [] get(byte[] key, Locking locking);
+
+  /** Only the part of {@code range} that the cursor passes is locked. */
+  Cursor scan(KeyRange range, boolean descending, Locking locking);
+
+  /**
+   * Must be called for each row from {@link #get} or {@link #scan} that satisfies the statement's
+   * conditions, before it is used. Returns false if SKIP LOCKED leaves the row out.
+   */
+  boolean lockRow(byte[] key, Locking locking);
+
+  /** Assigns the row locks that follow to {@code scanKey}, for {@link #unlockSurplus}. */
+  void setScanKey(byte[] scanKey);
+
+  /** Releases the running statement's locks on {@code range}, and those of its scan keys there. */
+  void unlockSurplus(KeyRange range);
+}

@@ -1,0 +1,276 @@
+package io.cellgate.node.primary;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.shard.Cursor;
+import io.cellgate.core.shard.IsolationLevel;
+import io.cellgate.core.shard.KeyRange;
+import io.cellgate.core.shard.LockMode;
+import io.cellgate.core.shard.Locking;
+import io.cellgate.core.shard.Locking.WaitPolicy;
+import io.cellgate.core.shard.LockingReader;
+import io.cellgate.node.service.NodeContext;
+import io.cellgate.node.state.Intent;
+import io.cellgate.node.state.IntentIndex;
+import io.cellgate.node.state.RangeLock;
+import io.cellgate.node.state.Suspension;
+import io.cellgate.storage.MergeCursor;
+import io.cellgate.storage.VersionChain;
+import io.cellgate.storage.VersionStore;
+import io.cellgate.storage.Write;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The locks and the current rows of one {@link TransactionView}. A current row can be appended and
+ * not yet committed, since a commit passes its locks on when it is appended.
+ */
+final class CurrentReader implements LockingReader {
+  private final NodeContext context;
+  private final CommitParticipant commits;
+  private final LockTable locks;
+  private final OpenTransaction transaction;
+  private final PendingWrites writes;
+  private final VersionStore versions;
+  private final boolean isReadCommitted;
+  private final boolean locksRanges;
+  private byte @Nullable [] scanKey;
+  private long requiredSnapshot;
+  private boolean hasUnlockedReads;
+
+  CurrentReader(
+      NodeContext context, PrimaryTerm term, OpenTransaction transaction, PendingWrites writes) {
+    this.context = context;
+    this.commits = term.getCommits();
+    this.locks = term.getLocks();
+    this.transaction = transaction;
+    this.writes = writes;
+    this.versions = context.state().getVersions();
+    this.isReadCommitted = transaction.statement.isolation() == IsolationLevel.READ_COMMITTED;
+    this.locksRanges = !isReadCommitted || transaction.statement.locksRanges();
+  }
+
+  /** Returns the lowest snapshot that has all the rows that were returned. */
+  long getRequiredSnapshot() {
+    return requiredSnapshot;
+  }
+
+  /** Returns whether the result needs one cut, and depends on keys that are not locked. */
+  boolean hasUnlockedReads() {
+    return hasUnlockedReads;
+  }
+
+  /** Locks {@code key} for a write that may create it, and returns its current value. */
+  byte @Nullable [] getForUpdate(byte[] key) {
+    byte[] value = readValue(key);
+    lockKey(new LockRequest(key, LockMode.EXCLUSIVE, value == null));
+    return value;
+  }
+
+  /** Takes a key lock or suspends, and makes the snapshot cover the key's current version. */
+  void lockKey(LockRequest request) {
+    checkMemory();
+    if (!locks.findBlockers(request, transaction.owner).isEmpty()) {
+      throw createSuspension(request);
+    }
+    byte[] key = request.key();
+    if (locks.grant(key, request.mode(), transaction.owner) || transaction.claimKey(key)) {
+      coverPreviousHolders();
+      if (scanKey != null) {
+        transaction.addScanLock(scanKey, key);
+      }
+    }
+    coverVersion(key);
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key, Locking locking) {
+    startRead(locking);
+    byte[] value = readValue(key);
+    LockMode mode = value == null ? LockMode.GAP : locking.mode();
+    List<LockOwner> blockers = checkConflict(key, mode, locking, false);
+    if (!blockers.isEmpty() && locking.waitPolicy() == WaitPolicy.SKIP_LOCKED) {
+      return predictValue(key, value, blockers);
+    }
+    if (!locksRanges || (value != null && mode == LockMode.GAP)) {
+      coverVersion(key);
+    } else if (value == null) {
+      coverRange(KeyRange.ofKey(key), mode);
+    } else {
+      lockKey(new LockRequest(key, mode));
+    }
+    return value;
+  }
+
+  @Override
+  public Cursor scan(KeyRange range, boolean descending, Locking locking) {
+    startRead(locking);
+    Cursor applied = versions.scan(range, descending, Long.MAX_VALUE, _ -> {});
+    IntentIndex unapplied = commits.getUnapplied();
+    Iterable<Write> unappliedWrites =
+        () ->
+            unapplied.findNewestDecided(range, descending).map(IntentIndex.Entry::write).iterator();
+    Cursor appended = MergeCursor.merge(applied, unappliedWrites, descending);
+    return new LockingCursor(
+        writes.mergeInto(appended, range, descending), range, descending, locking, this);
+  }
+
+  @Override
+  public boolean lockRow(byte[] key, Locking locking) {
+    LockRequest request = new LockRequest(key, locking.mode());
+    if (locking.waitPolicy() == WaitPolicy.SKIP_LOCKED) {
+      List<LockOwner> blockers = locks.findBlockers(request, transaction.owner);
+      if (!blockers.isEmpty()) {
+        awaitAcknowledged(blockers);
+        return false;
+      }
+    }
+    if (isReadCommitted) {
+      lockKey(request);
+    }
+    return true;
+  }
+
+  @Override
+  public void setScanKey(byte[] key) {
+    scanKey = key;
+  }
+
+  @Override
+  public void unlockSurplus(KeyRange range) {
+    locks.releaseKeys(transaction.owner, transaction.removeScanLocks(range));
+    locks.releaseRanges(transaction.owner, transaction.getStatementRangeIndex(), range);
+  }
+
+  /**
+   * Returns the owners that block {@code key}, if the program is to see the row before {@link
+   * #lockRow} decides. Any other conflict suspends or fails the program.
+   */
+  List<LockOwner> checkConflict(byte[] key, LockMode mode, Locking locking, boolean isScannedRow) {
+    LockRequest request = new LockRequest(key, mode);
+    List<LockOwner> blockers = locks.findBlockers(request, transaction.owner);
+    if (blockers.isEmpty()) {
+      return blockers;
+    }
+    return switch (locking.waitPolicy()) {
+      case SKIP_LOCKED -> blockers;
+      case NOWAIT -> {
+        awaitAcknowledged(blockers);
+        throw ClusterError.LOCK_NOWAIT.toException(
+            "Statement aborted because lock(s) could not be acquired immediately and NOWAIT is set.");
+      }
+      case WAIT, WAIT_IF_MATCHING -> {
+        if (locking.waitPolicy() == WaitPolicy.WAIT_IF_MATCHING
+            && isScannedRow
+            && !locksRanges
+            && blockers.stream().allMatch(blocker -> blocker.prepare == null)) {
+          yield blockers;
+        }
+        throw createSuspension(new LockRequest(key, locking.mode()));
+      }
+    };
+  }
+
+  /**
+   * Returns the value of a blocked row if its possibly acknowledged holders have committed. SKIP
+   * LOCKED waits for their outcome only if that value matches.
+   */
+  byte @Nullable [] predictValue(byte[] key, byte @Nullable [] value, List<LockOwner> blockers) {
+    Intent prepare = findAcknowledgedPrepare(blockers);
+    Write write = prepare == null ? null : prepare.findWrite(key);
+    return write == null ? value : write.value();
+  }
+
+  /** Suspends if a client may know that {@code blockers} have committed, and so hold no locks. */
+  void awaitAcknowledged(List<LockOwner> blockers) {
+    Intent prepare = findAcknowledgedPrepare(blockers);
+    if (prepare != null) {
+      throw new Suspension.OnIntent(prepare);
+    }
+  }
+
+  private @Nullable Intent findAcknowledgedPrepare(List<LockOwner> blockers) {
+    for (LockOwner blocker : blockers) {
+      if (blocker.prepare == null || blocker.prepare.getPosition() > transaction.statementLimit) {
+        return null;
+      }
+    }
+    return requireNonNull(blockers.getFirst().prepare);
+  }
+
+  byte @Nullable [] findPendingKey(KeyRange range, boolean descending) {
+    return locks.findExclusiveKey(range, descending, transaction.owner);
+  }
+
+  /** Records that {@code range} was read, and that nothing in it blocks {@code mode}. */
+  void coverRange(KeyRange range, LockMode mode) {
+    commits.getUnapplied().findNewestDecided(range, false).forEach(this::coverUnapplied);
+    for (VersionChain chain : versions.findChains(range)) {
+      requireSnapshot(chain.getNewest().commitPosition());
+    }
+    if (locksRanges) {
+      locks.grant(new RangeLock(range, mode), transaction.owner);
+    }
+  }
+
+  private void coverVersion(byte[] key) {
+    IntentIndex.Entry unapplied = commits.getUnapplied().findNewestDecided(key);
+    if (unapplied != null) {
+      coverUnapplied(unapplied);
+      return;
+    }
+    VersionChain chain = versions.findChain(key);
+    if (chain != null) {
+      requireSnapshot(chain.getNewest().commitPosition());
+    }
+  }
+
+  private void coverUnapplied(IntentIndex.Entry entry) {
+    requireSnapshot(entry.intent().getCommitPosition());
+    transaction.dependencyIndex =
+        Math.max(transaction.dependencyIndex, entry.intent().getDependencyIndex());
+  }
+
+  /** A previous holder may have written on other shards, which the statement must then see. */
+  private void coverPreviousHolders() {
+    if (isReadCommitted && hasUnlockedReads) {
+      requireSnapshot(commits.getReleasePosition());
+    }
+  }
+
+  private void startRead(Locking locking) {
+    checkMemory();
+    hasUnlockedReads |= !locksRanges && locking.waitPolicy() != WaitPolicy.SKIP_LOCKED;
+    if (transaction.hasUnclaimedKeys()) {
+      coverPreviousHolders();
+    }
+  }
+
+  private byte @Nullable [] readValue(byte[] key) {
+    Write own = writes.find(key);
+    return own == null ? getLatest(key) : own.value();
+  }
+
+  /** Returns the current value of {@code key} without the transaction's own writes. */
+  byte @Nullable [] getLatest(byte[] key) {
+    IntentIndex.Entry unapplied = commits.getUnapplied().findNewestDecided(key);
+    return unapplied == null ? versions.get(key, Long.MAX_VALUE) : unapplied.write().value();
+  }
+
+  private static Suspension createSuspension(LockRequest request) {
+    return new Suspension.OnLock(request.key(), request.mode(), request.inserts());
+  }
+
+  private void checkMemory() {
+    if (writes.getTransactionBytes() > context.limits().maxTransactionBytes()) {
+      throw ClusterError.TRANSACTION_TOO_LARGE.toException(
+          "The transaction's writes and locks on shard %d exceed %d bytes; split it"
+              .formatted(context.spec().shard(), context.limits().maxTransactionBytes()));
+    }
+  }
+
+  private void requireSnapshot(long position) {
+    requiredSnapshot = Math.max(requiredSnapshot, position);
+  }
+}

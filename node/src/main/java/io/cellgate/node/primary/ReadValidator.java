@@ -1,0 +1,67 @@
+package io.cellgate.node.primary;
+
+import io.cellgate.core.codec.ByteKey;
+import io.cellgate.core.shard.IsolationLevel;
+import io.cellgate.core.shard.KeyRange;
+import io.cellgate.node.service.NodeContext;
+import io.cellgate.node.state.Suspension;
+import io.cellgate.storage.Version;
+import io.cellgate.storage.VersionChain;
+import io.cellgate.storage.VersionStore;
+import java.util.Arrays;
+import java.util.Map;
+
+/** Decides whether what a transaction has read on this shard also holds at a later cut. */
+record ReadValidator(NodeContext context, CommitParticipant commits, OpenTransaction transaction) {
+  /**
+   * Returns whether no row that was read without a lock, and no table version, changed from the
+   * transaction's snapshot to {@code position}. Throws {@link Suspension} if that is undecided.
+   */
+  boolean validate(long position) {
+    VersionStore versions = context.state().getVersions();
+    for (OpenTransaction.Batched<KeyRange> read : transaction.reads) {
+      if (transaction.snapshot < versions.getFloorPosition()) {
+        return false;
+      }
+      for (VersionChain chain : versions.findChains(read.value())) {
+        Version next = chain.findAbove(transaction.snapshot);
+        if (next != null && next.commitPosition() <= position) {
+          return false;
+        }
+      }
+      context.state().getInDoubt().check(read.value(), position);
+      commits.getUnapplied().check(read.value(), position);
+    }
+    return transaction.statement.isolation() == IsolationLevel.READ_COMMITTED
+        || validateGuards(position);
+  }
+
+  private boolean validateGuards(long position) {
+    for (Map.Entry<ByteKey, byte[]> guard : transaction.guards.entrySet()) {
+      byte[] key = guard.getKey().bytes();
+      context.state().getInDoubt().check(key, position);
+      commits.getUnapplied().check(key, position);
+      if (!Arrays.equals(context.state().getVersions().get(key, position), guard.getValue())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Returns a cut through which everything read here holds, once {@code batch} has run under the
+   * lease. The router can move the snapshot that far without another request.
+   */
+  long findValidPosition(int batch) {
+    // Validating earlier batches each time would make a long scan quadratic.
+    if (!transaction.reads.isEmpty() && transaction.reads.getFirst().batch() < batch) {
+      return transaction.snapshot;
+    }
+    long position = Math.min(context.clock().getPosition(), commits.getMaxSnapshot());
+    try {
+      return validate(position) ? position : transaction.snapshot;
+    } catch (Suspension _) {
+      return transaction.snapshot;
+    }
+  }
+}

@@ -1,0 +1,299 @@
+package io.cellgate.router.commit;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.runtime.Callback;
+import io.cellgate.core.shard.Page;
+import io.cellgate.core.shard.ShardRequest;
+import io.cellgate.router.cluster.ClusterClient;
+import io.cellgate.router.cluster.ReplicaCall;
+import io.cellgate.router.cluster.ReplyCollector;
+import io.cellgate.transport.protocol.Reply;
+import io.cellgate.transport.protocol.Reply.Outcome;
+import io.cellgate.transport.protocol.Request;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * One batch of a {@link PrimaryTransaction}, which returns data of one cut. A shard that needs a
+ * later cut moves there by itself. Every other shard then confirms its reads and locks at that cut,
+ * or runs its part again, unless its reply already holds there. See journal/locking.md.
+ */
+final class Batch {
+  private static final int MAX_ATTEMPTS = 64;
+
+  /** From this attempt on READ COMMITTED locks ranges, or steady writes could repeat it forever. */
+  private static final int FIRST_ATTEMPT_WITH_RANGES = 4;
+
+  /** What happens to the transaction after the batch's last page. */
+  enum Ending {
+    NONE,
+    /** The batch's only shard commits. */
+    COMMIT,
+    /** The batch has no requests, and each shard with locks confirms and releases them. */
+    CONFIRM_LOCKS
+  }
+
+  final Ending ending;
+  private final ClusterClient client;
+  private final PrimaryTransaction transaction;
+  private final SnapshotState snapshot;
+  private final List<ShardRequest> requests;
+  private final Callback<List<Page>> callback;
+  private final int number;
+  private final long startNanoTime;
+
+  /** The requests of each shard whose result a later cut can change. */
+  private final Map<Participant, List<ShardRequest>> repeatableWorks = new LinkedHashMap<>();
+
+  private final Map<Integer, List<Page>> pagesByShard = new HashMap<>();
+  private final List<Participant> rangeHolders = new ArrayList<>(0);
+  private int attemptCount;
+  private boolean hasStartedRound;
+  private boolean awaitsRound;
+  private boolean awaitsReplies;
+  private boolean isCancelled;
+
+  Batch(
+      ClusterClient client,
+      PrimaryTransaction transaction,
+      int number,
+      List<ShardRequest> requests,
+      Ending ending,
+      Callback<List<Page>> callback) {
+    this.client = client;
+    this.transaction = transaction;
+    this.snapshot = transaction.snapshot;
+    this.number = number;
+    this.requests = requests;
+    this.ending = ending;
+    this.callback = callback;
+    this.startNanoTime = client.getLoop().nanoTime();
+  }
+
+  /** A token is client input, so the clock must reach it by itself before it becomes a cut. */
+  void start(long minPosition) {
+    long clockPosition = client.getMonitor().getClock().getPosition();
+    if (!transaction.isActive()) {
+      fail(transaction.getAbortCause());
+    } else if (isCancelled) {
+      fail(ClusterClient.createInterruptedError());
+    } else if (ending == Ending.CONFIRM_LOCKS) {
+      send(transaction.getLockHolders());
+    } else if (clockPosition >= minPosition) {
+      snapshot.startBatch(number, clockPosition);
+      sendFirstAttempt();
+    } else if (client.getLoop().nanoTime() - startNanoTime < ReplicaCall.TIMEOUT_NANOS) {
+      client.getLoop().schedule(PrimaryCall.RETRY_DELAY_NANOS, () -> start(minPosition));
+    } else {
+      abortWith(
+          ClusterError.NOT_FRESH.toException(
+              "Refused: the cluster did not reach position_token in time"));
+    }
+  }
+
+  void cancel() {
+    if (ending != Ending.CONFIRM_LOCKS) {
+      isCancelled = true;
+      transaction.sendToAll(new Request.CancelBatch(transaction.id));
+    }
+  }
+
+  boolean isCancelled() {
+    return isCancelled;
+  }
+
+  /** Sends {@code request} to each shard where this batch can wait for a lock. */
+  void sendToWaitingShards(Request request) {
+    repeatableWorks.keySet().forEach(participant -> participant.send(request));
+  }
+
+  private void sendFirstAttempt() {
+    for (ShardRequest request : requests) {
+      repeatableWorks
+          .computeIfAbsent(transaction.getParticipant(request.shard()), _ -> new ArrayList<>(1))
+          .add(request);
+    }
+    if (!snapshot.isPerStatement() && !transaction.isAutocommit()) {
+      startRound();
+    }
+    Set<Participant> targets = new LinkedHashSet<>(repeatableWorks.keySet());
+    targets.addAll(transaction.getUnconfirmedParticipants());
+    send(List.copyOf(targets));
+  }
+
+  /** A snapshot that outlasts its first batch cannot move freely, so it must be a strong cut. */
+  private void startRound() {
+    if (hasStartedRound || !snapshot.canUseStrongCut(number)) {
+      return;
+    }
+    hasStartedRound = true;
+    awaitsRound = true;
+    client
+        .getStrongCuts()
+        .startRound(strongCut -> {
+          awaitsRound = false;
+          if (transaction.isRunning(this)) {
+            snapshot.addStrongCut(strongCut);
+            continueBatch();
+          }
+        });
+  }
+
+  private void send(List<Participant> targets) {
+    attemptCount++;
+    awaitsReplies = true;
+    ReplyCollector.collect(
+        targets.size(),
+        (index, onReply) -> sendRequest(targets.get(index), onReply),
+        replies -> {
+          awaitsReplies = false;
+          DatabaseException error = ReplyCollector.findError(replies);
+          if (error != null) {
+            fail(error);
+          } else if (transaction.isRunning(this)) {
+            continueBatch();
+          }
+        });
+  }
+
+  private void sendRequest(Participant participant, Consumer<Reply> onReply) {
+    List<ShardRequest> works = repeatableWorks.getOrDefault(participant, List.of());
+    boolean locksRanges =
+        snapshot.isPerStatement() && attemptCount >= FIRST_ATTEMPT_WITH_RANGES && !works.isEmpty();
+    if (locksRanges) {
+      rangeHolders.add(participant);
+    }
+    participant.lastBatch = number;
+    new PrimaryCall(
+            client,
+            transaction,
+            participant,
+            ending == Ending.COMMIT,
+            commitId ->
+                new Request.Execute(
+                    transaction.id,
+                    !participant.opened,
+                    // Repeating this batch's number would discard what the shard has done for it.
+                    works.isEmpty() ? number + 1 : number,
+                    participant.firstDiscardedBatch,
+                    snapshot.getCut(),
+                    snapshot.getOptions(locksRanges),
+                    transaction.getLockWaitTimeoutNanos(),
+                    ending != Ending.NONE,
+                    commitId,
+                    works),
+            reply -> onReply.accept(recordReply(participant, reply)))
+        .send();
+  }
+
+  /** Updates the transaction's state from {@code reply}. Returns {@link Reply.Failed} on errors. */
+  private Reply recordReply(Participant participant, Reply reply) {
+    if (reply instanceof Reply.Executed executed) {
+      participant.update(executed);
+      snapshot.raiseCut(executed.snapshot());
+      DatabaseException error = executed.error();
+      if (error != null) {
+        return new Reply.Failed(error);
+      }
+      if (!executed.pages().isEmpty()) {
+        pagesByShard.put(participant.shard, executed.pages());
+      }
+      if (!executed.hasUnlockedReads()) {
+        repeatableWorks.remove(participant);
+      }
+      return reply;
+    }
+    if (reply instanceof Outcome outcome) {
+      snapshot.raiseCut(outcome.position());
+      client
+          .getMonitor()
+          .getRecentWrites()
+          .recordCommit(participant.shard, outcome.position(), outcome.keyHashes());
+      client.getMetrics().getCommits(false).increment();
+      pagesByShard.put(participant.shard, List.of(new Page(outcome.output(), null)));
+      return reply;
+    }
+    if (reply instanceof Reply.Failed(DatabaseException error)) {
+      transaction.abort(error);
+      if (error.hasCode(ClusterError.OUTCOME_UNKNOWN)) {
+        return reply;
+      }
+    }
+    return new Reply.Failed(
+        transaction.isActive()
+            ? ClusterClient.createInterruptedError()
+            : transaction.getAbortCause());
+  }
+
+  private boolean hasContinuation() {
+    return pagesByShard.values().stream()
+        .flatMap(List::stream)
+        .anyMatch(page -> page.continuation() != null);
+  }
+
+  private void continueBatch() {
+    if (awaitsReplies) {
+      return;
+    }
+    boolean hasContinuation = hasContinuation();
+    if (ending != Ending.NONE && !hasContinuation) {
+      succeed(true);
+      return;
+    }
+    if (hasContinuation) {
+      startRound();
+    }
+    if (awaitsRound) {
+      return;
+    }
+    List<Participant> unconfirmed = transaction.getUnconfirmedParticipants();
+    if (unconfirmed.isEmpty()) {
+      succeed(false);
+    } else if (attemptCount < MAX_ATTEMPTS) {
+      send(unconfirmed);
+    } else {
+      abortWith(
+          ClusterError.CONFLICT.toException(
+              "Rolled back: the statement's rows keep changing; try restarting transaction"));
+    }
+  }
+
+  private void succeed(boolean hasEnded) {
+    Map<Integer, Iterator<Page>> iterators = new HashMap<>();
+    pagesByShard.forEach((shard, pages) -> iterators.put(shard, pages.iterator()));
+    List<Page> pages =
+        requests.stream()
+            .map(request -> requireNonNull(iterators.get(request.shard())).next())
+            .toList();
+    unlockRanges();
+    transaction.finishBatch(requests, hasEnded);
+    callback.onSuccess(pages);
+  }
+
+  private void abortWith(DatabaseException cause) {
+    transaction.abort(cause);
+    fail(cause);
+  }
+
+  void fail(DatabaseException error) {
+    if (transaction.isRunning(this)) {
+      unlockRanges();
+      transaction.finishBatch(List.of(), false);
+      callback.onFailure(client.recordFailure(error));
+    }
+  }
+
+  private void unlockRanges() {
+    rangeHolders.forEach(holder -> holder.send(new Request.UnlockRanges(transaction.id)));
+  }
+}

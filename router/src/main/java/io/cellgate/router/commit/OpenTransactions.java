@@ -1,0 +1,75 @@
+package io.cellgate.router.commit;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.cellgate.router.cluster.ClusterClient;
+import io.cellgate.transport.protocol.NodeLink;
+import io.cellgate.transport.protocol.Request;
+import io.cellgate.transport.protocol.TransactionId;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * One event loop's open transactions. Every primary keeps the history for their oldest snapshot,
+ * since a transaction can read a shard for the first time long after it took that.
+ */
+public final class OpenTransactions {
+  /** Every replica keeps several times this much history unasked. */
+  private static final long MIN_RETAINED_AGE_NANOS = SECONDS.toNanos(1);
+
+  /** Primaries keep no more than this, so an older snapshot must not hide the others. */
+  private static final long MAX_RETAINED_AGE_NANOS = SECONDS.toNanos(60);
+
+  private final ClusterClient client;
+  private final Map<TransactionId, PrimaryTransaction> transactions = new HashMap<>();
+  private boolean isScheduled;
+
+  public OpenTransactions(ClusterClient client) {
+    this.client = client;
+  }
+
+  public void onProbe(Request.DeadlockProbe probe) {
+    PrimaryTransaction holder = transactions.get(probe.holder());
+    if (holder != null) {
+      holder.onProbe(probe);
+    }
+  }
+
+  void add(PrimaryTransaction transaction) {
+    transactions.put(transaction.id, transaction);
+    scheduleRetention();
+  }
+
+  void remove(PrimaryTransaction transaction) {
+    transactions.remove(transaction.id);
+  }
+
+  private void scheduleRetention() {
+    if (!isScheduled && !transactions.isEmpty()) {
+      isScheduled = true;
+      client.getLoop().schedule(Request.RetainHistory.INTERVAL_NANOS, this::retainHistory);
+    }
+  }
+
+  private void retainHistory() {
+    isScheduled = false;
+    scheduleRetention();
+    long now = client.getMonitor().getClock().getPosition();
+    long oldestCut =
+        transactions.values().stream()
+            .filter(transaction -> transaction.snapshot.isRepeatable())
+            .mapToLong(transaction -> transaction.snapshot.getCut())
+            .filter(cut -> now - cut < MAX_RETAINED_AGE_NANOS)
+            .min()
+            .orElse(now);
+    if (now - oldestCut < MIN_RETAINED_AGE_NANOS) {
+      return;
+    }
+    for (int shard = 0; shard < client.getShardCount(); shard++) {
+      NodeLink primary = client.getLinks(shard).findPrimary();
+      if (primary != null) {
+        primary.send(new Request.RetainHistory(oldestCut));
+      }
+    }
+  }
+}

@@ -1,0 +1,102 @@
+package io.cellgate.router.commit;
+
+import io.cellgate.core.shard.IsolationLevel;
+import io.cellgate.router.cluster.StrongCut;
+import io.cellgate.transport.protocol.StatementOptions;
+
+/** The cut of a transaction's statements, and the rules by which its level takes snapshots. */
+final class SnapshotState {
+  private IsolationLevel isolation;
+  private long cut;
+  private int statementBatch;
+  private int snapshotBatch = StatementOptions.NO_SNAPSHOT;
+  private boolean isStatementDeclared;
+  private boolean locksRows;
+  private boolean readsWithoutLocks = true;
+  private boolean isStrongCut;
+
+  SnapshotState(IsolationLevel isolation) {
+    this.isolation = isolation;
+  }
+
+  void beginStatement(int firstBatch, boolean statementLocksRows) {
+    statementBatch = firstBatch;
+    isStatementDeclared = true;
+    locksRows = statementLocksRows;
+    readsWithoutLocks = !statementLocksRows;
+  }
+
+  void requireSnapshot() {
+    readsWithoutLocks = true;
+  }
+
+  /** One snapshot is serializable by itself, so an autocommit query needs no locks. */
+  void markAutocommit() {
+    if (isolation == IsolationLevel.SERIALIZABLE && !locksRows) {
+      isolation = IsolationLevel.REPEATABLE_READ;
+    }
+  }
+
+  /**
+   * Chooses the cut of {@code batch}. The router's clock has heard every primary that granted a
+   * lock, so a snapshot at {@code clockPosition} has all that the previous holders committed.
+   */
+  void startBatch(int batch, long clockPosition) {
+    boolean takesSnapshot =
+        switch (isolation) {
+          case READ_COMMITTED -> batch == statementBatch;
+          case REPEATABLE_READ ->
+              readsWithoutLocks && snapshotBatch == StatementOptions.NO_SNAPSHOT;
+          case SERIALIZABLE -> false;
+        };
+    if (takesSnapshot) {
+      snapshotBatch = batch;
+      isStrongCut = false;
+    }
+    if (takesSnapshot || cut == 0) {
+      raiseCut(clockPosition);
+    }
+  }
+
+  /** Returns whether {@code batch} takes a snapshot for a client's reads without locks. */
+  boolean canUseStrongCut(int batch) {
+    return batch == snapshotBatch && readsWithoutLocks && isStatementDeclared;
+  }
+
+  boolean isPerStatement() {
+    return isolation == IsolationLevel.READ_COMMITTED;
+  }
+
+  /** Returns whether later statements read the present cut. */
+  boolean isRepeatable() {
+    return !isPerStatement() && snapshotBatch != StatementOptions.NO_SNAPSHOT;
+  }
+
+  void addStrongCut(StrongCut strongCut) {
+    if (strongCut.isComplete()) {
+      raiseCut(strongCut.position());
+      isStrongCut = true;
+    }
+  }
+
+  /** Returns whether {@code participant} must confirm that its reads and locks hold at the cut. */
+  boolean isUnconfirmed(Participant participant) {
+    return participant.opened
+        && participant.validPosition < cut
+        && (!isPerStatement() || participant.lastBatch >= statementBatch);
+  }
+
+  long getCut() {
+    return cut;
+  }
+
+  void raiseCut(long position) {
+    cut = Math.max(cut, position);
+  }
+
+  StatementOptions getOptions(boolean locksRanges) {
+    boolean repeatsSnapshot = !locksRows && snapshotBatch < statementBatch;
+    return new StatementOptions(
+        isolation, statementBatch, snapshotBatch, isStrongCut, repeatsSnapshot, locksRanges);
+  }
+}

@@ -1,0 +1,43 @@
+package io.cellgate.transport.protocol;
+
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.shard.IsolationLevel;
+
+/**
+ * How the statement of a {@link Request.Execute} reads and locks.
+ *
+ * @param firstBatch the number of the statement's first batch
+ * @param snapshotBatch the number of the batch that took the snapshot, or {@link #NO_SNAPSHOT}
+ * @param isStrongCut whether the snapshot is known to cover every write acknowledged before it
+ * @param repeatsSnapshot whether the statement only reads the snapshot of an earlier one
+ * @param locksRanges whether READ COMMITTED locks ranges, until {@link Request.UnlockRanges}
+ */
+public record StatementOptions(
+    IsolationLevel isolation,
+    int firstBatch,
+    int snapshotBatch,
+    boolean isStrongCut,
+    boolean repeatsSnapshot,
+    boolean locksRanges) {
+  public static final int NO_SNAPSHOT = Integer.MAX_VALUE;
+
+  /** The first statement of a transaction at the default level. */
+  public static final StatementOptions FIRST =
+      new StatementOptions(IsolationLevel.REPEATABLE_READ, 0, 0, false, false, false);
+
+  void writeTo(ByteWriter writer) {
+    writer.writeEnum(isolation).writeVarInt(firstBatch).writeVarInt(snapshotBatch);
+    writer.writeBoolean(isStrongCut).writeBoolean(repeatsSnapshot).writeBoolean(locksRanges);
+  }
+
+  static StatementOptions readFrom(ByteReader reader) {
+    return new StatementOptions(
+        reader.readEnum(IsolationLevel.values()),
+        reader.readVarInt(),
+        reader.readVarInt(),
+        reader.readBoolean(),
+        reader.readBoolean(),
+        reader.readBoolean());
+  }
+}
