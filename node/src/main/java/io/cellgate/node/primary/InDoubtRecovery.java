@@ -47,17 +47,44 @@ final class InDoubtRecovery {
 
   private static final int MAX_NEW_LINKS_PER_RUN = 100;
 
+  /** Older votes are asked for again before they decide: a forced recovery may have undone them. */
+  private static final long MAX_VOTE_AGE_NANOS = SECONDS.toNanos(3);
+
   private static final class StatusQuery {
-    final PrepareVotes votes;
+    final List<Integer> participants;
+    PrepareVotes votes;
+    long votesExpiryNanoTime;
+
+    /** Doubles at each expiry, so that votes that always take long still decide. */
+    long maxVoteAgeNanos = MAX_VOTE_AGE_NANOS;
+
     long nextAttemptNanoTime;
     boolean isFirstAttempt = true;
 
     /** The shards that the present attempt has yet to ask. */
     final Queue<Integer> unaskedShards = new ArrayDeque<>();
 
-    StatusQuery(PrepareVotes votes, long nextAttemptNanoTime) {
-      this.votes = votes;
+    StatusQuery(List<Integer> participants, long nextAttemptNanoTime) {
+      this.participants = participants;
+      this.votes = new PrepareVotes(participants);
+      this.votesExpiryNanoTime = nextAttemptNanoTime + maxVoteAgeNanos;
       this.nextAttemptNanoTime = nextAttemptNanoTime;
+    }
+
+    /**
+     * Starts a new attempt with no votes if the present ones are too old, and returns whether it
+     * did.
+     */
+    boolean restartIfExpired(long now) {
+      if (now - votesExpiryNanoTime < 0) {
+        return false;
+      }
+      votes = new PrepareVotes(participants);
+      maxVoteAgeNanos *= 2;
+      votesExpiryNanoTime = now + maxVoteAgeNanos;
+      unaskedShards.clear();
+      nextAttemptNanoTime = now;
+      return true;
     }
   }
 
@@ -118,8 +145,7 @@ final class InDoubtRecovery {
     List<Integer> deciders = participants.subList(0, Math.min(DECIDER_COUNT, participants.size()));
     long delayNanos = (participants.size() - deciders.size()) * DELAY_PER_EXTRA_PARTICIPANT_NANOS;
     StatusQuery statusQuery =
-        statusQueries.computeIfAbsent(
-            id, _ -> new StatusQuery(new PrepareVotes(participants), now + delayNanos));
+        statusQueries.computeIfAbsent(id, _ -> new StatusQuery(participants, now + delayNanos));
     boolean isWide = participants.size() > deciders.size();
     if (statusQuery.unaskedShards.isEmpty()) {
       if (now - statusQuery.nextAttemptNanoTime < 0) {
@@ -131,7 +157,9 @@ final class InDoubtRecovery {
           new Outcome(Outcome.State.PREPARED, prepared.intent().getPosition()));
       // After a failover the other decider usually has the decision, so it is asked alone at first.
       boolean asksAll =
-          deciders.contains(context.spec().shard()) && !(isWide && statusQuery.isFirstAttempt);
+          statusQuery.votes.hasExpiredVote()
+              || (deciders.contains(context.spec().shard())
+                  && !(isWide && statusQuery.isFirstAttempt));
       statusQuery.unaskedShards.addAll(asksAll ? statusQuery.votes.getUndecidedShards() : deciders);
       statusQuery.isFirstAttempt = false;
     }
@@ -177,6 +205,10 @@ final class InDoubtRecovery {
     }
     statusQuery.votes.record(shard, outcome);
     Outcome decision = statusQuery.votes.getDecision();
+    boolean isDecidedByVotes = decision != null && outcome.state() == Outcome.State.PREPARED;
+    if (isDecidedByVotes && statusQuery.restartIfExpired(context.loop().nanoTime())) {
+      return;
+    }
     if (decision != null && commits.isUnresolved(id)) {
       // A commit is remembered until this shard's RESOLVE commits, so EXPIRED is not one.
       commits.resolve(

@@ -71,11 +71,19 @@ public final class OutcomeTable {
     return new Write(MetadataKey.OUTCOME.getKey(id), encodePosition(commitPosition));
   }
 
+  /**
+   * Makes every unknown transaction below {@code position} expired, and deletes no outcome. Returns
+   * the write that stores this.
+   */
+  Write expireUnknownBelow(long position) {
+    watermark = Math.max(watermark, position);
+    return new Write(MetadataKey.WATERMARK.getKey(), encodePosition(watermark));
+  }
+
   /** Applies a watermark and returns the writes that store it. */
   List<Write> raiseWatermark(long position) {
-    watermark = Math.max(watermark, position);
     List<Write> writes = new ArrayList<>();
-    writes.add(new Write(MetadataKey.WATERMARK.getKey(), encodePosition(watermark)));
+    writes.add(expireUnknownBelow(position));
     for (var entries = logged.entrySet().iterator(); entries.hasNext(); ) {
       var entry = entries.next();
       if (isBelow(entry, watermark)) {

@@ -8,6 +8,7 @@ import io.cellgate.core.shard.KeyValueReader;
 import io.cellgate.replication.ClosedPosition;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.LogEntry;
+import io.cellgate.replication.RecoveryEpoch;
 import io.cellgate.storage.Engine;
 import io.cellgate.storage.Eviction;
 import io.cellgate.storage.Version;
@@ -111,6 +112,10 @@ public final class ShardState {
     unfinished = null;
     if (current.command() != null) {
       applyCommand(entry, current.command(), current.change());
+    }
+    if (RecoveryEpoch.fromTerm(entry.term()) != RecoveryEpoch.fromTerm(applied.term())) {
+      // A fence could now abort a transaction whose PREPARE was discarded after it had committed.
+      current.change().metadata().add(outcomes.expireUnknownBelow(entry.position()));
     }
     versions.add(current.change());
     markApplied(entry);

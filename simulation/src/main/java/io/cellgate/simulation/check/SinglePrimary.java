@@ -3,6 +3,7 @@ package io.cellgate.simulation.check;
 import io.cellgate.replication.ClosedPosition;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.LogEntry;
+import io.cellgate.replication.RecoveryEpoch;
 import io.cellgate.simulation.runtime.InvariantViolation;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -39,6 +40,11 @@ public final class SinglePrimary {
   }
 
   public void recordElection(String nodeId, long term) {
+    if (RecoveryEpoch.fromTerm(term) > RecoveryEpoch.fromTerm(getHighestTerm())) {
+      // A forced recovery may discard committed entries.
+      entriesByIndex.clear();
+      closedPositionsByIndex.clear();
+    }
     String earlier = primariesByTerm.put(term, nodeId);
     if (earlier != null) {
       throw createViolation(

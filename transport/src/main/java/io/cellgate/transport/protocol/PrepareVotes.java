@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PrepareVotes {
   private final Set<Integer> undecidedShards;
+  private boolean hasExpiredVote;
   private long highestPreparePosition;
   private Reply.@Nullable Outcome decision;
 
@@ -22,20 +23,33 @@ public final class PrepareVotes {
     if (decision != null) {
       return;
     }
-    if (outcome.state() != Reply.Outcome.State.PREPARED) {
+    if (outcome.state() == Reply.Outcome.State.EXPIRED) {
+      // A forced recovery may have discarded that PREPARE, after another participant committed.
+      hasExpiredVote = true;
+    } else if (outcome.state() != Reply.Outcome.State.PREPARED) {
       decision = outcome;
       return;
     }
     highestPreparePosition = Math.max(highestPreparePosition, outcome.position());
     undecidedShards.remove(shard);
     if (undecidedShards.isEmpty()) {
-      decision = new Reply.Outcome(Reply.Outcome.State.COMMITTED, highestPreparePosition);
+      decision =
+          hasExpiredVote
+              ? Reply.Outcome.EXPIRED
+              : new Reply.Outcome(Reply.Outcome.State.COMMITTED, highestPreparePosition);
     }
   }
 
   /** Returns COMMITTED, ABORTED or EXPIRED, or null while an answer is missing. */
   public Reply.@Nullable Outcome getDecision() {
     return decision;
+  }
+
+  /**
+   * Returns whether a participant no longer knows the transaction, so that all others must answer.
+   */
+  public boolean hasExpiredVote() {
+    return hasExpiredVote;
   }
 
   public List<Integer> getUndecidedShards() {

@@ -1,0 +1,88 @@
+package io.cellgate.cli.operations;
+
+import static io.cellgate.cli.harness.Queries.execute;
+import static io.cellgate.cli.harness.Queries.queryRows;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cellgate.cli.harness.TestCluster;
+import io.cellgate.cli.harness.Waiting;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Routers that outlive a forced recovery forget the rows, tables and ids that it discarded. */
+class ForcedRecoveryIT {
+  private static final String POINT_READ = "SELECT balance FROM accounts WHERE id = 1";
+  private static final String[] SURVIVOR_IDS = {"shard-0-b-1", "shard-0-c-0"};
+  private static final String[] LOST_IDS = {"shard-0-a-0", "shard-0-a-1", "shard-0-b-0"};
+
+  @Test
+  void routersForgetWhatWasDiscarded() throws SQLException {
+    try (TestCluster cluster = TestCluster.start(1);
+        Connection first = cluster.connect("a");
+        Connection second = cluster.connect("b")) {
+      execute(
+          first,
+          "CREATE TABLE accounts (id INT PRIMARY KEY, balance INT)",
+          "CREATE TABLE orders (id INT AUTO_INCREMENT PRIMARY KEY, note INT)",
+          "INSERT INTO accounts VALUES (1, 100)");
+      stopSurvivors(cluster);
+      execute(
+          first,
+          "UPDATE accounts SET balance = 200 WHERE id = 1",
+          "INSERT INTO orders (note) VALUES (0)",
+          "CREATE TABLE discarded (id INT PRIMARY KEY)",
+          "INSERT INTO discarded VALUES (7)");
+      Waiting.waitUntil(
+          "the router caches the new balance",
+          () -> {
+            for (int count = 0; count < 500; count++) {
+              assertThat(queryRows(first, POINT_READ)).containsExactly("200");
+            }
+            return countCacheHits(cluster) > 0;
+          });
+
+      cluster.kill(LOST_IDS);
+      Arrays.stream(LOST_IDS).forEach(cluster::wipe);
+      cluster.startStopped();
+      cluster
+          .runCommand("cluster", "force-recovery", "--shard", "0", "--accept-data-loss")
+          .requireSuccess();
+      cluster.waitUntilServing();
+
+      for (int count = 0; count < 2000; count++) {
+        assertThat(queryRows(first, POINT_READ)).containsExactly("100");
+      }
+      assertThatThrownBy(() -> queryRows(first, "SELECT * FROM discarded"))
+          .hasMessageContaining("doesn't exist");
+      execute(second, "CREATE TABLE created (name VARCHAR(9) PRIMARY KEY)");
+      execute(first, "INSERT INTO created VALUES ('new')");
+      assertThat(queryRows(first, "SELECT name FROM created")).containsExactly("new");
+      for (Connection connection : List.of(second, first, second, first)) {
+        execute(connection, "INSERT INTO orders (note) VALUES (1), (2)");
+      }
+      assertThat(queryRows(first, "SELECT COUNT(DISTINCT id) FROM orders")).containsExactly("8");
+    }
+  }
+
+  private static void stopSurvivors(TestCluster cluster) {
+    long committedIndex =
+        cluster.getStatus().findPrimary(0).findState().replication().committedIndex();
+    for (String id : SURVIVOR_IDS) {
+      Waiting.waitUntil(
+          id + " has synced every write",
+          () -> cluster.getStatus().getNode(id).findState().appliedIndex() > committedIndex);
+    }
+    cluster.kill(SURVIVOR_IDS);
+  }
+
+  private static long countCacheHits(TestCluster cluster) {
+    return cluster.getStatus().routers().stream()
+        .mapToLong(
+            router -> router.process().counters().getOrDefault("router_reads_cached_total", 0L))
+        .sum();
+  }
+}

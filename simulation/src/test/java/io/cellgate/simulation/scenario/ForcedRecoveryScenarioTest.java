@@ -1,0 +1,104 @@
+package io.cellgate.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.node.ShardNode;
+import io.cellgate.simulation.cluster.ClusterConfig;
+import io.cellgate.simulation.cluster.Member;
+import io.cellgate.simulation.cluster.SimulatedCluster;
+import io.cellgate.simulation.cluster.SimulatedNode;
+import io.cellgate.simulation.cluster.SimulatedNode.DataDirectory;
+import io.cellgate.simulation.fault.CommitStep;
+import io.cellgate.simulation.runtime.Machine;
+import io.cellgate.simulation.runtime.SimulatedProcess;
+import io.cellgate.simulation.workload.Row;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Shard 1 loses its PREPARE in a forced recovery. Shards 0 and 2 must still agree. */
+final class ForcedRecoveryScenarioTest extends Scenario {
+  private static final Row Z = new Row(2, 0);
+
+  private List<DataDirectory> backups;
+
+  ForcedRecoveryScenarioTest() {
+    super(ClusterConfig.createDefault(3));
+  }
+
+  @BeforeEach
+  void backUpShard() {
+    backups = cluster.getReplicas(1).stream().map(node -> node.getData().createBackup()).toList();
+  }
+
+  /** The history lacks an acknowledged write by design, so only what is in doubt is checked. */
+  @AfterEach
+  @Override
+  void checkInvariants() {
+    for (int shard = 0; shard < 3; shard++) {
+      assertThat(cluster.findPrimary(shard).findStatus().inDoubt()).isEmpty();
+    }
+  }
+
+  private void recoverFromBackups() {
+    cluster.getReplicas(1).forEach(Member::losePower);
+    for (int index = 0; index < 3; index++) {
+      SimulatedNode node = getReplica(1, index);
+      node.replaceData(backups.get(index));
+      node.start();
+    }
+    runForMillis(1000);
+    cluster.getReplicas(1).forEach(node -> node.execute(ShardNode::acceptDataLoss));
+    runForMillis(5000);
+    assertThat(cluster.findPrimary(1)).isNotNull();
+  }
+
+  /** Blocks all traffic between the replicas of two shards. */
+  private Cancellable separateShards(int first, int second) {
+    Set<Machine> left = SimulatedCluster.getMachines(cluster.getReplicas(first));
+    Set<Machine> right = SimulatedCluster.getMachines(cluster.getReplicas(second));
+    return cluster
+        .getNetwork()
+        .partition((sender, receiver) ->
+            (left.contains(sender) && right.contains(receiver))
+                || (right.contains(sender) && left.contains(receiver)));
+  }
+
+  @Test
+  void participantInDoubtCommitsWhatAnotherHasCommitted() {
+    Cancellable partition = separateShards(0, 2);
+    injectFaultAt(
+        CommitStep.RESOLVE,
+        1,
+        router -> {
+          cluster.getReplicas(1).forEach(Member::losePower);
+          router.kill();
+        });
+    start("a", planWrite(X, Y, Z));
+    runForMillis(2000);
+    recoverFromBackups();
+    assertThat(cluster.findPrimary(2).findStatus().inDoubt()).hasSize(1);
+    partition.cancel();
+    runForMillis(5000);
+
+    assertThat(countCommittedWrites(X, Y, Z)).containsExactly(1, 0, 1);
+  }
+
+  @Test
+  void voteFromBeforeTheRecoveryDecidesNothing() {
+    Cancellable partition = separateShards(0, 2);
+    separateShards(1, 2);
+    injectFaultAt(CommitStep.PREPARE, 3, SimulatedProcess::kill);
+    start("a", planWrite(X, Y, Z));
+    runForMillis(3000);
+    assertThat(cluster.findPrimary(1).findStatus().inDoubt()).hasSize(1);
+    recoverFromBackups();
+    partition.cancel();
+    runForMillis(10_000);
+
+    assertThat(countCommittedWrites(X, Y, Z)).containsExactly(0, 0, 0);
+  }
+}
