@@ -22,6 +22,11 @@ public final class AccessControl {
     }
   }
 
+  /** Returns whether {@code statement} needs a read-write transaction. */
+  static boolean needsWriteAccess(Statement statement) {
+    return getRequiredLevel(statement, "") == AccessLevel.READ_WRITE;
+  }
+
   public static void checkAccess(AccessLevel required, SessionState state) {
     if (!state.hasAccess(required)) {
       throw createError(SqlError.COMMAND_DENIED, required, state);

@@ -9,7 +9,6 @@ import io.cellgate.mysql.PreparedStatement;
 import io.cellgate.mysql.ResultColumns;
 import io.cellgate.mysql.StateChange;
 import io.cellgate.mysql.StatusFlags;
-import io.cellgate.router.variables.CharacterSets;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.AccessLevel;
 import io.cellgate.sql.ast.DdlStatement;
@@ -22,6 +21,7 @@ import io.cellgate.sql.parser.NormalizedStatement;
 import io.cellgate.sql.parser.ParsedStatement;
 import io.cellgate.sql.parser.Parser;
 import io.cellgate.sql.type.Literals;
+import io.cellgate.sql.type.TextFormat;
 import io.cellgate.transport.netty.PeerLiveness;
 import java.lang.ref.WeakReference;
 import java.util.Arrays;
@@ -30,6 +30,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the protocol commands of one connection into statements. */
@@ -82,8 +83,12 @@ final class Session implements CommandHandler {
   @Override
   public void logIn(String user, String database, int collationId) {
     state.loop.admission.recordLogin();
-    CharacterSets.getCollationName(collationId);
-    state.reset(verifiedPrincipal);
+    try {
+      state.reset(verifiedPrincipal, server.defaultSettings.withClientCollation(collationId));
+    } catch (DatabaseException e) {
+      responder.sendError(e);
+      return;
+    }
     if (database.isEmpty()) {
       state.setDatabase(null);
       responder.sendOk();
@@ -110,6 +115,7 @@ final class Session implements CommandHandler {
   @Override
   public void prepareStatement(
       byte[] payload, int offset, BiConsumer<PreparedStatement, ResultColumns> onPrepared) {
+    checkCharacterSet(payload, offset, payload.length);
     byte[] text = Arrays.copyOfRange(payload, offset, payload.length);
     StatementTemplate template = server.statements.getPreparedTemplate(text, state.getDatabase());
     describeColumns(template, columns -> onPrepared.accept(new Prepared(text, template), columns));
@@ -135,7 +141,7 @@ final class Session implements CommandHandler {
 
   @Override
   public void resetSession() {
-    state.reset(state.getPrincipal());
+    state.reset(state.getPrincipal(), server.defaultSettings);
     responder.sendOk();
   }
 
@@ -223,10 +229,29 @@ final class Session implements CommandHandler {
         responder.getStatementText());
   }
 
+  /** A literal's bytes can end up as text or as a BLOB, so no conversion is right for both. */
+  private void checkCharacterSet(byte[] text, int start, int end) {
+    if (state.getSettings().acceptsOnlyAscii
+        && IntStream.range(start, end).anyMatch(index -> text[index] < 0)) {
+      throw SqlError.unsupported(
+          "non-ASCII text from a latin1 or ascii client; use SET NAMES utf8mb4, or --default-character-set=utf8mb4");
+    }
+  }
+
+  private void checkCharacterSet(@Nullable Object[] parameters) {
+    if (state.getSettings().acceptsOnlyAscii) {
+      for (Object parameter : parameters) {
+        byte[] bytes = parameter == null ? new byte[0] : TextFormat.toBytes(parameter);
+        checkCharacterSet(bytes, 0, bytes.length);
+      }
+    }
+  }
+
   private void executeText(byte[] payload, int offset) {
     NormalizedStatement normalized =
         state.loop.normalizer.normalize(payload, offset, payload.length);
     int nextOffset = normalized.getNextOffset();
+    checkCharacterSet(payload, offset, nextOffset);
     if (nextOffset < payload.length) {
       if (!connection.allowsMultiStatements()) {
         throw SqlError.SYNTAX.toException(
@@ -304,6 +329,7 @@ final class Session implements CommandHandler {
     @Override
     public void execute(@Nullable Object[] parameters) {
       try {
+        checkCharacterSet(parameters);
         StatementTemplate template = cachedTemplate.get();
         if (template == null) {
           template = server.statements.getPreparedTemplate(text, database);

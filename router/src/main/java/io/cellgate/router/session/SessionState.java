@@ -16,10 +16,12 @@ import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.catalog.Account;
 import io.cellgate.sql.catalog.AutoIncrementAllocator;
 import io.cellgate.sql.catalog.Catalog;
+import io.cellgate.sql.catalog.Database;
 import io.cellgate.sql.execution.QueryResources;
 import io.cellgate.sql.execution.StatementEnvironment;
 import io.cellgate.sql.expression.SessionValue;
 import io.cellgate.sql.plan.VariableReader;
+import io.cellgate.sql.type.Collation;
 import io.cellgate.sql.type.Numbers;
 import io.cellgate.sql.type.Values;
 import java.time.LocalDateTime;
@@ -72,11 +74,12 @@ public final class SessionState implements StatementEnvironment, VariableReader 
   }
 
   /** Leaves nothing of the previous borrower but the database and the observed position. */
-  void reset(Principal newPrincipal) {
+  void reset(Principal newPrincipal, SessionSettings newSettings) {
     transaction.end();
     isLoadingTable = false;
     principal = newPrincipal;
-    settings = server.defaultSettings;
+    settings = newSettings;
+    connection.getResponses().setCharacterSet(settings.getResultCharacterSet());
     connection.setIdleTimeout(settings.getIdleTimeout());
     userVariables.clear();
     unreportedChanges = null;
@@ -145,6 +148,15 @@ public final class SessionState implements StatementEnvironment, VariableReader 
     }
   }
 
+  public Collation getDatabaseCollation() {
+    String name = statementDatabase;
+    return getCatalog().getDatabases().stream()
+        .filter(candidate -> candidate.name().equals(name))
+        .map(Database::collation)
+        .findFirst()
+        .orElse(Collation.DEFAULT);
+  }
+
   void setStatementDatabase(@Nullable String name) {
     statementDatabase = name;
   }
@@ -155,6 +167,7 @@ public final class SessionState implements StatementEnvironment, VariableReader 
 
   public void setSettings(SessionSettings newSettings, Set<String> assignedNames) {
     settings = newSettings;
+    connection.getResponses().setCharacterSet(settings.getResultCharacterSet());
     for (String name : assignedNames) {
       if (settings.isTracked(name)) {
         addChange(name, StateChange.ofVariable(name, settings.formatValue(name)));
@@ -214,6 +227,8 @@ public final class SessionState implements StatementEnvironment, VariableReader 
       case SystemVariables.POSITION_TOKEN -> getToken();
       case "warning_count" -> diagnostics.getWarningCount();
       case "error_count" -> diagnostics.getErrorCount();
+      case "collation_database" -> getDatabaseCollation().getName();
+      case "character_set_database" -> getDatabaseCollation().getCharacterSet();
       case "last_insert_id", "identity" -> getSessionValue(SessionValue.LAST_INSERT_ID);
       default -> (system.global() ? server.defaultSettings : settings).getValue(system.name());
     };

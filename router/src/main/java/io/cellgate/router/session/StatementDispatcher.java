@@ -50,6 +50,10 @@ final class StatementDispatcher {
     if (!(statement instanceof DdlStatement)) {
       AccessControl.checkStatement(statement, state);
     }
+    // As in MySQL, this error precedes those of planning, and starts no transaction.
+    if (transaction.isReadOnly() && AccessControl.needsWriteAccess(statement)) {
+      throw TransactionState.createReadOnlyError();
+    }
     if (state.isLoadingTable && readsRows(statement)) {
       throw SqlError.unsupported("SELECT, UPDATE and DELETE between LOCK TABLES and UNLOCK TABLES");
     }
@@ -130,8 +134,10 @@ final class StatementDispatcher {
   private void executeSessionStatement(SessionStatement statement, @Nullable Object[] parameters) {
     switch (statement) {
       case SessionStatement.Begin begin -> beginTransaction(begin);
+      case SessionStatement.Commit(boolean chain) when chain ->
+          beginTransaction(new SessionStatement.Begin(null, false));
       case SessionStatement.Commit _ -> commitAndRun(responder::sendOk);
-      case SessionStatement.Rollback _ -> runAndSendOk(transaction::end);
+      case SessionStatement.Rollback(boolean chain) -> runAndSendOk(() -> rollBack(chain));
       case SessionStatement.Savepoint(String name) ->
           runAndSendOk(() -> transaction.createSavepoint(name));
       case SessionStatement.RollbackToSavepoint(String name) ->
@@ -173,6 +179,15 @@ final class StatementDispatcher {
             runAndSendOk(() -> transaction.begin(begin.readOnly()));
           }
         }));
+  }
+
+  private void rollBack(boolean chain) {
+    TransactionCharacteristics characteristics = transaction.getCharacteristics();
+    transaction.end();
+    if (chain) {
+      transaction.setCharacteristics(characteristics);
+      transaction.begin(null);
+    }
   }
 
   private void recordLongSnapshotCut() {

@@ -122,8 +122,13 @@ public final class TransactionState {
     return switch (kind) {
       case AUTOCOMMIT -> 0;
       case READ_WRITE -> StatusFlags.IN_TRANSACTION;
-      case READ_ONLY, LONG_SNAPSHOT ->
-          StatusFlags.IN_TRANSACTION | StatusFlags.IN_READ_ONLY_TRANSACTION;
+      // An account without write rights runs on replicas, although it did not ask for that.
+      case READ_ONLY ->
+          StatusFlags.IN_TRANSACTION
+              | (characteristics.isReadOnly(state.getSettings())
+                  ? StatusFlags.IN_READ_ONLY_TRANSACTION
+                  : 0);
+      case LONG_SNAPSHOT -> StatusFlags.IN_TRANSACTION | StatusFlags.IN_READ_ONLY_TRANSACTION;
     };
   }
 
@@ -219,6 +224,7 @@ public final class TransactionState {
     hasWritten |= access == Plan.Access.WRITE;
     current.beginStatement(Footprints.findFootprint(plan));
     if (transaction != null) {
+      transaction.setLockWaitTimeout(state.getSettings().lockWaitTimeoutNanos);
       statementSavepoint = transaction.createSavepoint();
     }
     return current;
@@ -356,8 +362,8 @@ public final class TransactionState {
   }
 
   void createSavepoint(String name) {
-    joinTransaction();
-    if (isOpen()) {
+    checkNotLost();
+    if (isOpen() || !state.getSettings().isAutocommit) {
       savepoints.add(name, transaction == null ? Savepoints.START : transaction.createSavepoint());
     }
   }

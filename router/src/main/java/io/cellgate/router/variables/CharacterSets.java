@@ -3,12 +3,13 @@ package io.cellgate.router.variables;
 import io.cellgate.mysql.SingleByteCharacterSet;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.type.Collation;
+import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The character sets and collations of a connection, by MySQL's names. */
-public final class CharacterSets {
+final class CharacterSets {
   /** On ASCII, the only text that a latin1 client may send, it equals utf8mb4_general_ci. */
   private static final String LATIN1_COLLATION = "latin1_swedish_ci";
 
@@ -29,13 +30,23 @@ public final class CharacterSets {
 
   private CharacterSets() {}
 
-  public static String getCollationName(int id) {
+  static String getCollationName(int id) {
     String name = COLLATIONS_BY_ID.get(id);
     if (name == null) {
       throw SqlError.unsupported(
           "client collation id " + id + "; connect with a collation such as utf8mb4_0900_ai_ci");
     }
     return name;
+  }
+
+  /** Returns the variables that SET NAMES assigns for {@code collationName}. */
+  static Map<String, @Nullable Object> getNamesValues(String collationName) {
+    Map<String, @Nullable Object> values = new HashMap<>();
+    values.put(SystemVariables.CHARACTER_SET_CLIENT, getCharacterSet(collationName));
+    values.put(SystemVariables.CHARACTER_SET_CONNECTION, getCharacterSet(collationName));
+    values.put(SystemVariables.CHARACTER_SET_RESULTS, getCharacterSet(collationName));
+    values.put(SystemVariables.COLLATION_CONNECTION, collationName);
+    return values;
   }
 
   static String getCharacterSet(String collationName) {

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.shard.CutOptions.Recency;
 import io.cellgate.core.shard.IsolationLevel;
+import io.cellgate.mysql.SingleByteCharacterSet;
 import io.cellgate.router.variables.SystemVariables.Definition;
 import io.cellgate.sql.type.Collation;
 import io.cellgate.sql.type.Values;
@@ -32,6 +33,10 @@ public final class SessionSettings {
   public final long statementTimeoutNanos;
   public final long selectLimit;
   public final Collation connectionCollation;
+
+  /** Whether statements are in latin1 or ascii, which is not converted to UTF-8. */
+  public final boolean acceptsOnlyAscii;
+
   private final SystemVariables variables;
   private final Map<String, @Nullable Object> changedValues;
 
@@ -57,8 +62,13 @@ public final class SessionSettings {
     selectTimeoutNanos = MILLISECONDS.toNanos(getLong(SystemVariables.MAX_EXECUTION_TIME));
     statementTimeoutNanos =
         VariableValues.parseDurationNanos(getText(SystemVariables.MAX_STATEMENT_TIME) + "s");
-    selectLimit = getLong(SystemVariables.SELECT_LIMIT);
-    connectionCollation = Collation.forName(getText(SystemVariables.COLLATION_CONNECTION));
+    selectLimit =
+        getValue(SystemVariables.SELECT_LIMIT) instanceof Long limit ? limit : Long.MAX_VALUE;
+    connectionCollation = CharacterSets.getCollation(getText(SystemVariables.COLLATION_CONNECTION));
+    acceptsOnlyAscii =
+        CharacterSets.findSingleByteSet(getValue(SystemVariables.CHARACTER_SET_CLIENT)) != null
+            || CharacterSets.findSingleByteSet(getValue(SystemVariables.CHARACTER_SET_CONNECTION))
+                != null;
   }
 
   public SystemVariables getVariables() {
@@ -87,6 +97,16 @@ public final class SessionSettings {
     Map<String, @Nullable Object> merged = new HashMap<>(changedValues);
     merged.putAll(values);
     return new SessionSettings(variables, merged);
+  }
+
+  /** Returns these settings for a client that logs in with {@code collationId}. */
+  public SessionSettings withClientCollation(int collationId) {
+    return withValues(CharacterSets.getNamesValues(CharacterSets.getCollationName(collationId)));
+  }
+
+  /** Returns null if results are UTF-8. */
+  public @Nullable SingleByteCharacterSet getResultCharacterSet() {
+    return CharacterSets.findSingleByteSet(getValue(SystemVariables.CHARACTER_SET_RESULTS));
   }
 
   public boolean isTracked(String name) {

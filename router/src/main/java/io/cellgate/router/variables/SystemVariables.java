@@ -1,5 +1,7 @@
 package io.cellgate.router.variables;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.cellgate.router.session.SessionLimits;
 import io.cellgate.router.session.SqlServerOptions;
 import io.cellgate.sql.SqlError;
@@ -10,9 +12,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
-/** The definitions of the system variables. A value is a Long, a String or null. Immutable. */
+/** The definitions of the system variables. A value is a number, a String or null. Immutable. */
 public final class SystemVariables {
   /** Clients adapt to this number. From 8.0.16 on, ORMs generate CHECK constraints. */
   public static final String VERSION = "8.0.15-cellgate";
@@ -87,7 +90,7 @@ public final class SystemVariables {
     defineInteger(LOCK_WAIT_TIMEOUT, 50, 1, SECONDS_PER_YEAR);
     defineInteger(MAX_EXECUTION_TIME, 0, 0, 1000 * SECONDS_PER_YEAR);
     defineVariable(MAX_STATEMENT_TIME, "0", VariableValues::convertSeconds);
-    defineInteger(SELECT_LIMIT, Long.MAX_VALUE, 0, Long.MAX_VALUE);
+    defineVariable(SELECT_LIMIT, VariableValues.NO_ROW_LIMIT, VariableValues::convertRowLimit);
     defineInteger(WAIT_TIMEOUT, EIGHT_HOURS_SECONDS, 1, SECONDS_PER_YEAR);
     defineVariable(SQL_MODE, VariableValues.DEFAULT_SQL_MODE, VariableValues::convertSqlMode);
     defineVariable(
@@ -98,16 +101,11 @@ public final class SystemVariables {
 
   /** Defines what tools set, with only the values under which statements keep their meaning. */
   private void defineCompatibilitySettings(SessionLimits limits) {
-    Converter utf8 = VariableValues.acceptOneOf("utf8mb4", "utf8mb3", "utf8");
-    Converter results = VariableValues.acceptOneOf("utf8mb4", "utf8mb3", "utf8", "binary");
-    defineVariable(CHARACTER_SET_CLIENT, "utf8mb4", utf8);
-    defineVariable(CHARACTER_SET_CONNECTION, "utf8mb4", utf8);
+    defineVariable(CHARACTER_SET_CLIENT, "utf8mb4", CharacterSets::convertCharacterSet);
+    defineVariable(CHARACTER_SET_CONNECTION, "utf8mb4", CharacterSets::convertCharacterSet);
+    defineVariable(CHARACTER_SET_RESULTS, "utf8mb4", CharacterSets::convertResultCharacterSet);
     defineVariable(
-        CHARACTER_SET_RESULTS,
-        "utf8mb4",
-        (name, value) -> value == null ? null : results.convert(name, value));
-    defineVariable(
-        COLLATION_CONNECTION, Collation.DEFAULT.getName(), VariableValues::convertCollation);
+        COLLATION_CONNECTION, Collation.DEFAULT.getName(), CharacterSets::convertCollation);
     defineVariable(
         "time_zone",
         "+00:00",
@@ -121,6 +119,7 @@ public final class SystemVariables {
     defineVariable("auto_increment_offset", 1L, VariableValues.acceptOnlyInteger(1));
     defineFixedBoolean("sql_auto_is_null", false);
     defineFixedBoolean("sql_safe_updates", false);
+    defineFixedBoolean("sql_quote_show_create", true);
     defineFixedBoolean("explicit_defaults_for_timestamp", true);
     for (String name :
         List.of(
@@ -129,8 +128,7 @@ public final class SystemVariables {
             "innodb_strict_mode",
             "session_track_schema",
             "sql_log_bin",
-            "sql_notes",
-            "sql_quote_show_create")) {
+            "sql_notes")) {
       defineBoolean(name, true);
     }
     defineInteger("information_schema_stats_expiry", 0, 0, SECONDS_PER_YEAR);
@@ -159,11 +157,19 @@ public final class SystemVariables {
     constants.put("max_connections", (long) limits.maxConnections());
     constants.put("max_prepared_stmt_count", (long) limits.maxPreparedStatements());
     constants.put("net_buffer_length", 16_384L);
+    constants.put(
+        "server_id", 1 + Integer.toUnsignedLong(options.routerId().hashCode()) % Integer.MAX_VALUE);
+    constants.put(
+        "server_uuid",
+        UUID.nameUUIDFromBytes((options.clusterId() + "/" + options.routerId()).getBytes(UTF_8))
+            .toString());
     constants.put("system_time_zone", "UTC");
     constants.put("version", VERSION);
     constants.put("version_comment", "cellgate");
     constants.forEach((name, value) -> defineVariable(name, value, null));
-    for (String name : List.of("innodb_read_only", "log_bin", "performance_schema", "read_only")) {
+    for (String name :
+        List.of(
+            "innodb_read_only", "log_bin", "performance_schema", "read_only", "super_read_only")) {
       definitions.put(name, new Definition(name, 0L, true, null));
     }
   }

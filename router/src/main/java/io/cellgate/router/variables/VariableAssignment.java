@@ -18,14 +18,14 @@ import io.cellgate.sql.ast.SessionStatement.Scope;
 import io.cellgate.sql.ast.SessionStatement.Setting;
 import io.cellgate.sql.ast.SessionStatement.SystemVariableSetting;
 import io.cellgate.sql.ast.SessionStatement.UserVariableSetting;
-import io.cellgate.sql.type.Collation;
 import io.cellgate.sql.type.TextFormat;
 import io.cellgate.sql.type.Values;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One execution of SET. It evaluates and validates every assignment before it applies any. */
@@ -35,6 +35,10 @@ public final class VariableAssignment {
   private final Responder responder;
   private final Map<String, @Nullable Object> systemValues = new LinkedHashMap<>();
   private final Map<String, @Nullable Object> userValues = new HashMap<>();
+
+  /** The keys of {@link #systemValues}, without those that only follow another variable. */
+  private final Set<String> assignedNames = new LinkedHashSet<>();
+
   private TransactionCharacteristics characteristics;
   private long tokenPosition;
 
@@ -90,12 +94,21 @@ public final class VariableAssignment {
   }
 
   private void addNames(NamesSetting names) {
-    addValue(SystemVariables.CHARACTER_SET_CLIENT, names.characterSet());
-    addValue(SystemVariables.CHARACTER_SET_CONNECTION, names.characterSet());
-    addValue(SystemVariables.CHARACTER_SET_RESULTS, names.characterSet());
-    addValue(
-        SystemVariables.COLLATION_CONNECTION,
-        Objects.requireNonNullElse(names.collation(), Collation.DEFAULT.getName()));
+    String characterSet = CharacterSets.convertCharacterSet("NAMES", names.characterSet());
+    String collation =
+        names.collation() == null
+            ? CharacterSets.getDefaultCollationName(characterSet)
+            : CharacterSets.convertCollation("NAMES", names.collation());
+    if (!CharacterSets.getCharacterSet(collation).equals(characterSet)) {
+      throw SqlError.COLLATION_OF_OTHER_CHARACTER_SET.toException(
+          "COLLATION '%s' is not valid for CHARACTER SET '%s'".formatted(collation, characterSet));
+    }
+    Map<String, @Nullable Object> values = CharacterSets.getNamesValues(collation);
+    systemValues.putAll(values);
+    assignedNames.addAll(values.keySet());
+    if (names.usesDatabaseCollation()) {
+      addValue(SystemVariables.COLLATION_CONNECTION, state.getDatabaseCollation().getName());
+    }
   }
 
   private void addValue(String name, @Nullable Object value) {
@@ -104,7 +117,18 @@ public final class VariableAssignment {
       tokenPosition = Math.max(tokenPosition, state.decodeToken(token));
       return;
     }
-    systemValues.put(getDefinition(name).name(), convertValue(name, value));
+    Object converted = convertValue(name, value);
+    systemValues.put(getDefinition(name).name(), converted);
+    assignedNames.add(getDefinition(name).name());
+    if (name.equals(SystemVariables.COLLATION_CONNECTION)) {
+      systemValues.put(
+          SystemVariables.CHARACTER_SET_CONNECTION,
+          CharacterSets.getCharacterSet(String.valueOf(converted)));
+    } else if (name.equals(SystemVariables.CHARACTER_SET_CONNECTION)) {
+      systemValues.put(
+          SystemVariables.COLLATION_CONNECTION,
+          CharacterSets.getDefaultCollationName(String.valueOf(converted)));
+    }
   }
 
   private @Nullable Object convertValue(String name, @Nullable Object value) {
@@ -139,7 +163,7 @@ public final class VariableAssignment {
 
   private void storeValues(SessionSettings settings) {
     state.userVariables.assignValues(userValues);
-    state.setSettings(settings, systemValues.keySet());
+    state.setSettings(settings, assignedNames);
     if (!transaction.isOpen()) {
       transaction.setCharacteristics(characteristics);
     }

@@ -7,11 +7,12 @@ import io.cellgate.core.shard.Cluster;
 import io.cellgate.core.shard.IsolationLevel;
 import io.cellgate.router.variables.SystemVariables.Converter;
 import io.cellgate.sql.SqlError;
-import io.cellgate.sql.type.Collation;
+import io.cellgate.sql.Warnings;
 import io.cellgate.sql.type.Numbers;
 import io.cellgate.sql.type.TextFormat;
 import java.math.BigDecimal;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
@@ -27,20 +28,29 @@ final class VariableValues {
           + "NO_ENGINE_SUBSTITUTION";
   static final String NO_AUTO_VALUE_ON_ZERO = "NO_AUTO_VALUE_ON_ZERO";
 
+  /** In the order in which MySQL prints them. */
+  private static final List<String> TRADITIONAL_MODES =
+      List.of(
+          "STRICT_TRANS_TABLES",
+          "STRICT_ALL_TABLES",
+          "NO_ZERO_IN_DATE",
+          "NO_ZERO_DATE",
+          "ERROR_FOR_DIVISION_BY_ZERO",
+          "TRADITIONAL",
+          "NO_ENGINE_SUBSTITUTION");
+
   /** Apart from NO_AUTO_VALUE_ON_ZERO, these modes only choose between an error and a warning. */
   private static final List<String> SQL_MODES =
-      List.of(
-          "ERROR_FOR_DIVISION_BY_ZERO",
-          "IGNORE_SPACE",
-          "NO_AUTO_CREATE_USER",
-          NO_AUTO_VALUE_ON_ZERO,
-          "NO_ENGINE_SUBSTITUTION",
-          "NO_ZERO_DATE",
-          "NO_ZERO_IN_DATE",
-          "ONLY_FULL_GROUP_BY",
-          "STRICT_ALL_TABLES",
-          "STRICT_TRANS_TABLES",
-          "TRADITIONAL");
+      Stream.concat(
+              Stream.of(
+                  "IGNORE_SPACE",
+                  "ONLY_FULL_GROUP_BY",
+                  NO_AUTO_VALUE_ON_ZERO,
+                  "NO_AUTO_CREATE_USER"),
+              TRADITIONAL_MODES.stream())
+          .toList();
+
+  static final Object NO_ROW_LIMIT = Numbers.fromUnsignedBits(-1);
 
   private static final int MAX_TEXT_LENGTH = 1024;
   private static final String NUMBER = "\\d{1,8}(?:\\.\\d{0,9})?|\\.\\d{1,9}";
@@ -66,14 +76,27 @@ final class VariableValues {
     };
   }
 
+  /** As in MySQL, a value outside the range is clamped with a warning. */
   static Converter clampInteger(long minimum, long maximum) {
     return (name, value) -> {
       String text = convertText(name, value);
-      if (!text.matches("\\d{1,20}")) {
-        throw createError(name, text, "a non-negative integer");
+      if (!text.matches("-?\\d{1,20}")) {
+        throw SqlError.WRONG_VARIABLE_TYPE.toException(
+            "Incorrect argument type to variable '" + name + "': expected an integer");
       }
-      return Math.clamp(Numbers.toSaturatedLong(new BigDecimal(text)), minimum, maximum);
+      long number = Numbers.toSaturatedLong(new BigDecimal(text));
+      if (number < minimum || number > maximum) {
+        Warnings.raiseWarning(
+            SqlError.TRUNCATED_VALUE, "Truncated incorrect %s value: '%s'".formatted(name, text));
+      }
+      return Math.clamp(number, minimum, maximum);
     };
+  }
+
+  /** Like {@link #clampInteger}, for the range of BIGINT UNSIGNED. */
+  static @Nullable Object convertRowLimit(String name, @Nullable Object value) {
+    Object limit = clampInteger(0, Long.MAX_VALUE).convert(name, value);
+    return limit instanceof Long count && count == Long.MAX_VALUE ? NO_ROW_LIMIT : limit;
   }
 
   static Converter acceptOnlyInteger(long expected) {
@@ -97,16 +120,10 @@ final class VariableValues {
   static String convertSqlMode(String name, @Nullable Object value) {
     return splitList(convertText(name, value))
         .map(mode -> findChoice(name, mode, SQL_MODES))
+        .flatMap(mode -> mode.equals("TRADITIONAL") ? TRADITIONAL_MODES.stream() : Stream.of(mode))
         .distinct()
+        .sorted(Comparator.comparingInt(SQL_MODES::indexOf))
         .collect(Collectors.joining(","));
-  }
-
-  static String convertCollation(String name, @Nullable Object value) {
-    Collation collation = Collation.forName(convertText(name, value));
-    if (collation == Collation.BINARY) {
-      throw createError(name, collation.getName(), "a collation of utf8mb4");
-    }
-    return collation.getName();
   }
 
   static String convertSeconds(String name, @Nullable Object value) {

@@ -45,7 +45,7 @@ class VariablesTest extends SessionFixture {
             "max_staleness = 500",
             "max_staleness = '0s'",
             "read_mode = 'nearest'",
-            "NAMES latin1",
+            "NAMES gbk",
             "NAMES utf8mb4 COLLATE binary",
             "time_zone = '+02:00'",
             "sql_mode = 'STRICT_TRANS_TABLES,ANSI_QUOTES'",

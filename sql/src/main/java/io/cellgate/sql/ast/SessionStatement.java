@@ -9,9 +9,10 @@ public sealed interface SessionStatement extends Statement {
   record Begin(@Nullable Boolean readOnly, boolean consistentSnapshot)
       implements SessionStatement {}
 
-  record Commit() implements SessionStatement {}
+  /** {@code chain} is true for AND CHAIN, as in {@link Rollback}. */
+  record Commit(boolean chain) implements SessionStatement {}
 
-  record Rollback() implements SessionStatement {}
+  record Rollback(boolean chain) implements SessionStatement {}
 
   record Savepoint(String name) implements SessionStatement {}
 
@@ -54,8 +55,12 @@ public sealed interface SessionStatement extends Statement {
 
   record UserVariableSetting(String name, Expression value) implements Setting {}
 
-  /** SET NAMES or SET CHARACTER SET. DEFAULT arrives as utf8mb4. */
-  record NamesSetting(String characterSet, @Nullable String collation) implements Setting {}
+  /**
+   * SET NAMES, or SET CHARACTER SET if {@code usesDatabaseCollation}. DEFAULT arrives as utf8mb4.
+   */
+  record NamesSetting(
+      String characterSet, @Nullable String collation, boolean usesDatabaseCollation)
+      implements Setting {}
 
   /** What the assignment of a system variable applies to. */
   enum Scope {

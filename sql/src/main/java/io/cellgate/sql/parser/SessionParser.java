@@ -33,8 +33,7 @@ final class SessionParser {
     } else if (tokens.accept("START")) {
       return parseStartTransaction();
     } else if (tokens.accept("COMMIT")) {
-      parseCompletion();
-      return new SessionStatement.Commit();
+      return new SessionStatement.Commit(parseCompletion());
     } else if (tokens.accept("ROLLBACK")) {
       return parseRollback();
     } else if (tokens.accept("SAVEPOINT")) {
@@ -91,16 +90,15 @@ final class SessionParser {
       tokens.accept("SAVEPOINT");
       return new SessionStatement.RollbackToSavepoint(tokens.readIdentifier());
     }
-    parseCompletion();
-    return new SessionStatement.Rollback();
+    return new SessionStatement.Rollback(parseCompletion());
   }
 
-  private void parseCompletion() {
+  /** Returns whether a new transaction follows. */
+  private boolean parseCompletion() {
     tokens.accept("WORK");
-    if (tokens.accept("AND")) {
-      tokens.expect("NO", "CHAIN");
-    }
+    boolean chain = !tokens.accept("AND", "NO", "CHAIN") && tokens.accept("AND", "CHAIN");
     tokens.accept("NO", "RELEASE");
+    return chain;
   }
 
   private SessionStatement parseLockTables() {
@@ -156,13 +154,13 @@ final class SessionParser {
   }
 
   private Setting parseSetting() {
+    boolean isNames = tokens.isAt("NAMES");
     if (tokens.acceptAny("NAMES", "CHARSET") || tokens.accept("CHARACTER", "SET")) {
       String characterSet = tokens.accept("DEFAULT") ? "utf8mb4" : tokens.readLowerCaseName();
       return new SessionStatement.NamesSetting(
           characterSet,
-          tokens.accept("COLLATE") && !tokens.accept("DEFAULT")
-              ? tokens.readLowerCaseName()
-              : null);
+          tokens.accept("COLLATE") && !tokens.accept("DEFAULT") ? tokens.readLowerCaseName() : null,
+          !isNames);
     }
     if (tokens.isAt("@")) {
       String name = expressions.getOperandParser().parseUserVariableName();

@@ -119,7 +119,6 @@ class ParserTest {
         "UPDATE IGNORE t SET a = 1",
         "UPDATE t, u SET a = 1",
         "DELETE t FROM t JOIN u",
-        "COMMIT AND CHAIN",
         "COMMIT RELEASE",
         "XA START 'a'",
         "CALL p()",
