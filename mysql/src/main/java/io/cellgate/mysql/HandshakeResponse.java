@@ -1,15 +1,24 @@
 package io.cellgate.mysql;
 
 import static io.cellgate.mysql.Capabilities.contains;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.cellgate.core.error.DatabaseException;
 
 /**
  * The credentials in a handshake response or a COM_CHANGE_USER.
  *
  * @param database empty if the client names none
  * @param collationId 0 if the client names none
+ * @param programName the connection attribute {@code program_name}, or empty
  */
 record HandshakeResponse(
-    String user, byte[] authResponse, String database, int collationId, String authPlugin) {
+    String user,
+    byte[] authResponse,
+    String database,
+    int collationId,
+    String authPlugin,
+    String programName) {
   static final String SHA256_PLUGIN = "caching_sha2_password";
   static final String SHA1_PLUGIN = "mysql_native_password";
 
@@ -23,7 +32,12 @@ record HandshakeResponse(
     String database =
         contains(capabilities, Capabilities.CONNECT_WITH_DB) ? reader.readTerminatedString() : "";
     return new HandshakeResponse(
-        user, authResponse, database, collationId, readPlugin(reader, capabilities));
+        user,
+        authResponse,
+        database,
+        collationId,
+        readPlugin(reader, capabilities),
+        readProgramName(reader, capabilities));
   }
 
   static HandshakeResponse readChangeUser(PayloadReader reader, int capabilities) {
@@ -32,7 +46,27 @@ record HandshakeResponse(
     String database = reader.readTerminatedString();
     int collationId = reader.hasRemaining() ? (int) reader.readInteger(2) : 0;
     return new HandshakeResponse(
-        user, authResponse, database, collationId, readPlugin(reader, capabilities));
+        user, authResponse, database, collationId, readPlugin(reader, capabilities), "");
+  }
+
+  /** Like MySQL, this does not refuse a login because its attributes are malformed. */
+  private static String readProgramName(PayloadReader reader, int capabilities) {
+    if (!contains(capabilities, Capabilities.CONNECT_ATTRIBUTES) || !reader.hasRemaining()) {
+      return "";
+    }
+    try {
+      PayloadReader attributes = new PayloadReader(reader.readLengthEncodedBytes());
+      while (attributes.hasRemaining()) {
+        String name = new String(attributes.readLengthEncodedBytes(), UTF_8);
+        byte[] value = attributes.readLengthEncodedBytes();
+        if (name.equals("program_name")) {
+          return new String(value, UTF_8);
+        }
+      }
+      return "";
+    } catch (DatabaseException _) {
+      return "";
+    }
   }
 
   private static String readPlugin(PayloadReader reader, int capabilities) {

@@ -57,6 +57,7 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
   /** Whether the channel has closed before {@link #isClosed}, with commands left to finish. */
   private boolean isDisconnected;
 
+  private boolean isDumpProgram;
   private Cancellable loginTimeout = Cancellable.NONE;
   private Cancellable writeTimeout = Cancellable.NONE;
   private Cancellable idleCheck = Cancellable.NONE;
@@ -246,6 +247,15 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
   void awaitPayload() {
     isCommandRunning = false;
     processInput();
+  }
+
+  /** Returns whether the client calls itself mysqldump or mariadb-dump. */
+  public boolean isDumpProgram() {
+    return isDumpProgram;
+  }
+
+  void setProgramName(String name) {
+    isDumpProgram = name.equals("mysqldump") || name.equals("mariadb-dump");
   }
 
   /** Ends a command after its response. The first such response is the OK of a login. */

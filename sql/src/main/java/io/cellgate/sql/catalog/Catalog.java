@@ -19,6 +19,12 @@ import org.jspecify.annotations.Nullable;
 public final class Catalog {
   public static final String INFORMATION_SCHEMA = "information_schema";
 
+  /**
+   * Listed, without tables, unless it is stored: {@code mysqldump --all-databases} dumps nothing
+   * without it.
+   */
+  public static final Database SYSTEM_DATABASE = new Database("mysql", Collation.DEFAULT);
+
   private final long generation;
   private final long position;
   private final CatalogObjects objects;
@@ -71,7 +77,13 @@ public final class Catalog {
 
   /** Returns whether {@code name} can be the current database. */
   public boolean hasDatabase(String name) {
-    return objects.databases.containsKey(name) || isInformationSchema(name);
+    return objects.databases.containsKey(name) || isVirtual(name);
+  }
+
+  /** Returns whether {@code name} is a database that is listed but not stored. */
+  public boolean isVirtual(String name) {
+    return isInformationSchema(name)
+        || (name.equals(SYSTEM_DATABASE.name()) && !objects.databases.containsKey(name));
   }
 
   public List<Database> getDatabases() {

@@ -107,7 +107,10 @@ final class InformationSchema {
             "CATALOG_NAME SCHEMA_NAME DEFAULT_CHARACTER_SET_NAME DEFAULT_COLLATION_NAME SQL_PATH DEFAULT_ENCRYPTION");
     Stream.concat(
             catalog.getDatabases().stream(),
-            Stream.of(new Database(Catalog.INFORMATION_SCHEMA, Collation.DEFAULT)))
+            Stream.of(
+                    new Database(Catalog.INFORMATION_SCHEMA, Collation.DEFAULT),
+                    Catalog.SYSTEM_DATABASE)
+                .filter(database -> catalog.isVirtual(database.name())))
         .sorted(Comparator.comparing(Database::name))
         .forEach(database ->
             result.addRow(

@@ -12,6 +12,7 @@ import io.cellgate.sql.catalog.Account;
 import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.Database;
 import io.cellgate.sql.schema.TableDefinition;
+import io.cellgate.sql.type.Collation;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +49,11 @@ record ShowResults(
                   Visible=IS_VISIBLE Expression
                   """);
       case CREATE_DATABASE, CREATE_DATABASE_IF_NOT_EXISTS -> {
-        Database database = catalog.getDatabase(getDatabaseName());
+        String name = getDatabaseName();
+        Database database =
+            catalog.isVirtual(name)
+                ? new Database(name, Collation.DEFAULT)
+                : catalog.getDatabase(name);
         yield MetadataTable.ofRow(
             List.of("Database", "Create Database"),
             database.name(),
@@ -134,7 +139,7 @@ record ShowResults(
 
   private String getDatabaseName() {
     String name = Catalog.resolveDatabaseName(show.database(), currentDatabase);
-    return Catalog.isInformationSchema(name) ? name : catalog.getDatabase(name).name();
+    return catalog.isVirtual(name) ? name : catalog.getDatabase(name).name();
   }
 
   private TableDefinition getTable() {

@@ -20,12 +20,14 @@ public record ModifyProgram(TableScan scan, @Nullable RowUpdate update) implemen
       ShardView view, byte[] arguments, byte @Nullable [] continuation, ByteWriter output) {
     ScanArguments scanArguments = ScanArguments.decode(arguments);
     PageBudget budget = new PageBudget(scanArguments.pageLimits());
-    PageWriter page =
+    ModifyPage page =
         new ModifyPage(
             new TableWriter(scan.getDefinition(), view), update, scanArguments, budget, output);
-    return new JoinScanner(
-            List.of(scan.withLocking(getLocking())), false, view, scanArguments, budget, page)
-        .scanPage(continuation);
+    byte[] next =
+        new JoinScanner(
+                List.of(scan.withLocking(getLocking())), false, view, scanArguments, budget, page)
+            .scanPage(continuation);
+    return next == null && page.defersCommit() ? WriteResult.COMMIT_DEFERRED : next;
   }
 
   /** As in InnoDB, only an UPDATE that scans the table has semi-consistent reads. */
