@@ -47,6 +47,11 @@ final class CutsCommand {
                 Collectors.toList()));
   }
 
+  /** The owner has user names and paths, which must not control the operator's terminal. */
+  static String formatOwner(RetainedSnapshotStatus cut) {
+    return cut.owner().replaceAll("\\p{Cntrl}", "?");
+  }
+
   @Command(name = "list", description = "Lists the retained snapshots, oldest first.")
   static final class ListCuts extends ClusterSubcommand {
     @Override
@@ -80,7 +85,7 @@ final class CutsCommand {
           replicas.stream().filter(RetainedSnapshotStatus::durable).count(),
           Duration.ofNanos(leaseNanos).toSeconds() + " s",
           String.format(Locale.ROOT, "%.1f MB", retainedBytes / 1e6),
-          first.owner().replaceAll("\\p{Cntrl}", "?"));
+          formatOwner(first));
     }
   }
 

@@ -1,5 +1,9 @@
 package io.cellgate.cli.command;
 
+import io.cellgate.transport.protocol.RetainedSnapshotStatus;
+import io.cellgate.transport.protocol.SnapshotKind;
+import java.util.ArrayList;
+import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.node.NodeStatus;
@@ -28,6 +32,8 @@ final class MaintenanceCommands {
       description =
           "Moves primaries and reads off a node, host or site. Drained replicas still replicate and vote.")
   static final class Drain extends ClusterSubcommand {
+    private static final Duration SNAPSHOT_TIMEOUT = Duration.ofSeconds(10);
+
     @Mixin private ProcessSelector selector;
 
     @Override
@@ -40,6 +46,11 @@ final class MaintenanceCommands {
         requireQuorumWithout(ids, admin.getStatus());
         setDraining(admin, ids, true, output);
         admin.waitUntilDrained(ids);
+        Polling.waitUntilResolved(
+            "the processes are drained but must keep running; retry later, or use 'cuts release'."
+                + " Retained snapshots did not end or gain another holder",
+            SNAPSHOT_TIMEOUT,
+            () -> findDependentSnapshots(ids, admin.getStatus()));
       }
       output.println(
           "Drained. The processes can be stopped; 'cluster undrain' returns them to service.");
@@ -63,6 +74,34 @@ final class MaintenanceCommands {
                   + Placement.QUORUM_SIZE);
         }
       }
+    }
+
+    /** Describes each snapshot that one of {@code ids} holds, and no undrained replica does. */
+    private static List<String> findDependentSnapshots(List<String> ids, ClusterStatus status) {
+      List<String> problems = new ArrayList<>();
+      for (ClusterStatus.Node node : status.nodes()) {
+        for (RetainedSnapshotStatus snapshot : getCompleteSnapshots(node)) {
+          if (ids.contains(node.id())
+              && status.getReplicas(node.shard()).stream()
+                  .filter(other -> other.process() != null && !other.process().draining())
+                  .flatMap(other -> getCompleteSnapshots(other).stream())
+                  .noneMatch(held -> held.id() == snapshot.id())) {
+            problems.add(
+                "%s holds cut %016x (%s), which no undrained replica of its shard has"
+                    .formatted(node.id(), snapshot.id(), CutsCommand.formatOwner(snapshot)));
+          }
+        }
+      }
+      return problems;
+    }
+
+    private static List<RetainedSnapshotStatus> getCompleteSnapshots(ClusterStatus.Node node) {
+      NodeStatus state = node.findState();
+      return state == null
+          ? List.of()
+          : state.retainedSnapshots().stream()
+              .filter(snapshot -> snapshot.durable() || snapshot.kind() != SnapshotKind.EXPORT)
+              .toList();
     }
 
     private static boolean isInService(ClusterStatus.Node node) {

@@ -8,7 +8,7 @@ package io.cellgate.core.shard;
  *     cover only the writes in that statement's {@link Footprint}
  */
 public record CutOptions(
-    long minPosition, long maxStalenessNanos, Recency recency, boolean isSingleStatement) {
+    long minPosition, long maxStalenessNanos, Recency recency, boolean isSingleStatement, CutOwner owner) {
   /** Which writes, acknowledged before the session's first batch, the cut covers. Weakest first. */
   public enum Recency {
     /** Only those that are older than {@code maxStalenessNanos}. */
@@ -20,6 +20,15 @@ public record CutOptions(
   }
 
   public CutOptions(long minPosition, long maxStalenessNanos) {
-    this(minPosition, maxStalenessNanos, Recency.BOUNDED_STALENESS, false);
+    this(minPosition, maxStalenessNanos, CutOwner.ROUTER);
+  }
+
+  public CutOptions(long minPosition, long maxStalenessNanos, CutOwner owner) {
+    this(minPosition, maxStalenessNanos, Recency.BOUNDED_STALENESS, false, owner);
+  }
+
+  public CutOptions(
+      long minPosition, long maxStalenessNanos, Recency recency, boolean isSingleStatement) {
+    this(minPosition, maxStalenessNanos, recency, isSingleStatement, CutOwner.ROUTER);
   }
 }

@@ -20,7 +20,8 @@ import java.util.stream.IntStream;
 
 /**
  * Retains a fresh cut on one replica in each site. After a site loss two holders are left, so one
- * is still a replica even if the other is elected primary.
+ * is still a replica even if the other is elected primary. While a site has no current replica,
+ * all current replicas of the others hold it.
  */
 public final class SnapshotRetainer {
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
@@ -39,12 +40,12 @@ public final class SnapshotRetainer {
     this.diskBudgetBytes = diskBudgetBytes;
   }
 
-  /** Retains a cut at or above {@code minPosition}, trying newer cuts until {@code timeout}. */
+  /** Retains a strong cut at or above {@code minPosition}, trying newer cuts until {@code timeout}. */
   public DurableCut retainSnapshot(long minPosition, Duration timeout) throws InterruptedException {
     long startNanoTime = System.nanoTime();
     while (true) {
       try {
-        return attemptRetention(minPosition);
+        return attemptRetention(minPosition, startNanoTime);
       } catch (ExportException e) {
         if (System.nanoTime() - startNanoTime >= timeout.toNanos()) {
           throw new ExportException("cannot retain a cut: " + e.getMessage(), e);
@@ -54,7 +55,7 @@ public final class SnapshotRetainer {
     }
   }
 
-  private DurableCut attemptRetention(long minPosition) {
+  private DurableCut attemptRetention(long minPosition, long startNanoTime) {
     Map<NodeSpec, Reply.SnapshotList> roles = client.listRetainedSnapshots();
     List<List<NodeSpec>> candidates =
         IntStream.range(0, client.getTopology().getShardCount())
@@ -63,12 +64,15 @@ public final class SnapshotRetainer {
     List<NodeSpec> nodes = candidates.stream().flatMap(List::stream).toList();
     long snapshotId = new SecureRandom().nextLong();
     long position = Math.max(minPosition, client.getPosition());
+    // Each holder proves that the cut has every write acknowledged before the export started.
+    long maxStalenessNanos =
+        Math.min(Cluster.MAX_STALENESS_NANOS, System.nanoTime() - startNanoTime);
     Map<NodeSpec, Reply> replies =
         client.callAll(
             nodes,
             new Request.RetainSnapshot(
-                new Request.ReadOptions(position, Cluster.MAX_STALENESS_NANOS, PIN_WAIT_NANOS),
-                new RetentionOptions(snapshotId, owner, lease.toNanos(), diskBudgetBytes),
+                new Request.ReadOptions(position, maxStalenessNanos, PIN_WAIT_NANOS),
+                RetentionOptions.createForExport(snapshotId, owner, lease.toNanos(), diskBudgetBytes),
                 true));
     try {
       return new DurableCut(
@@ -91,13 +95,15 @@ public final class SnapshotRetainer {
         (role.primary() ? primaries : replicas).add(replica);
       }
     }
-    if (replicas.isEmpty()) {
-      throw new ExportException("shard " + shard + " has no replica that is reachable and current");
-    }
     // The primary may be the only current replica of its site. It serves no reads.
     List<NodeSpec> holders = new ArrayList<>(replicas);
     holders.addAll(primaries);
-    if (countSites(replicas) >= REQUIRED_SITE_COUNT) {
+    if (countSites(holders) < REQUIRED_SITE_COUNT) {
+      throw new ExportException(
+          "shard %d needs reachable and current replicas in %d sites, and has only %s"
+              .formatted(shard, REQUIRED_SITE_COUNT, holders.stream().map(NodeSpec::id).toList()));
+    }
+    if (countSites(holders) == countSites(client.getTopology().getReplicas(shard))) {
       Set<String> sites = new HashSet<>();
       holders.removeIf(replica -> !sites.add(replica.site()));
     }
@@ -120,8 +126,7 @@ public final class SnapshotRetainer {
         default -> problems.add("Replica " + replica.id() + " is unreachable");
       }
     }
-    if (countSites(holders) < Math.min(REQUIRED_SITE_COUNT, countSites(replicas))
-        || holders.size() < Math.min(REQUIRED_SITE_COUNT, replicas.size())) {
+    if (countSites(holders) < REQUIRED_SITE_COUNT) {
       throw new ExportException(String.join("; ", problems));
     }
     return new DurableCut.Shard(logIndex, holders.stream().map(NodeSpec::id).toList());

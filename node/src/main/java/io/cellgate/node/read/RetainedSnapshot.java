@@ -22,7 +22,7 @@ final class RetainedSnapshot {
   /** The keys that are equal on all holders. The node's own keys follow them. */
   static final KeyRange DATA_KEYS = new KeyRange(new byte[0], new byte[] {(byte) 0xFF});
 
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   final RetentionOptions terms;
   final long position;
@@ -63,12 +63,15 @@ final class RetainedSnapshot {
   static @Nullable RetainedSnapshot restore(Checkpoint checkpoint, long nanoTime) {
     ByteReader reader = new ByteReader(checkpoint.getDescription());
     if (reader.getRemaining() <= Integer.BYTES
-        || reader.readInt() != computeChecksum(reader)
-        || reader.readByte() != FORMAT_VERSION) {
+        || reader.readInt() != computeChecksum(reader)) {
+      return null;
+    }
+    int version = reader.readByte();
+    if (version > FORMAT_VERSION) {
       return null;
     }
     return new RetainedSnapshot(
-        RetentionOptions.readFrom(reader),
+version == 1 ? RetentionOptions.readVersion1(reader) : RetentionOptions.readFrom(reader),
         reader.readLong(),
         reader.readLong(),
         checkpoint,
@@ -126,6 +129,7 @@ final class RetainedSnapshot {
     return new RetainedSnapshotStatus(
         getId(),
         position,
+        terms.kind(),
         terms.owner(),
         isDurable(),
         getRemainingLeaseNanos(nanoTime),

@@ -85,7 +85,7 @@ final class RetainedSnapshotReceiver {
       current.offer = offer;
       current.offerNanoTime = context.loop().nanoTime();
     } else if (!cuts.hasCut(snapshotId)) {
-      if (current != null || cuts.isFull() || refusalEndNanoTimes.containsKey(snapshotId)) {
+      if (current != null || cuts.findExceededQuota(offer.terms()) != null || refusalEndNanoTimes.containsKey(snapshotId)) {
         call.fail(
             ClusterError.OVERLOADED,
             "Refused: replica "
@@ -133,6 +133,7 @@ final class RetainedSnapshotReceiver {
       return new RetainedSnapshotStatus(
           getId(),
           offer.position(),
+          offer.terms().kind(),
           offer.terms().owner(),
           false,
           offer.remainingLeaseNanos(),

@@ -1,5 +1,8 @@
 package io.cellgate.node.read;
 
+import io.cellgate.transport.protocol.RetentionOptions;
+import java.util.Comparator;
+import java.util.ArrayList;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.error.ClusterError;
@@ -42,6 +45,9 @@ public final class RetainedSnapshots {
 
   private static final long DISK_CHECK_INTERVAL_NANOS = SECONDS.toNanos(1);
   private static final int MAX_REMEMBERED_RELEASES = 256;
+
+  /** The part of a kind's quota that one account may take. An application often has only one. */
+  private static final double ACCOUNT_SHARE = 0.75;
 
   private final NodeContext context;
   private final Engine engine;
@@ -101,10 +107,11 @@ public final class RetainedSnapshots {
   /** Retains the cut of {@code request}, at or below which nothing is in doubt, and answers. */
   void retain(Call call, Request.RetainSnapshot request) {
     RetainedSnapshot cut = cuts.get(request.terms().snapshotId());
-    if (cut == null && isFull()) {
+    String quota = cut == null ? findExceededQuota(request.terms()) : null;
+    if (quota != null) {
       call.fail(
           ClusterError.OVERLOADED,
-          "Refused: replica " + context.spec().id() + " holds too many long snapshots");
+          "Refused: replica " + context.spec().id() + " holds too many " + quota);
       return;
     }
     if (cut == null) {
@@ -216,13 +223,27 @@ public final class RetainedSnapshots {
         "Replica " + context.spec().id() + " does not hold the retained snapshot: " + reason);
   }
 
-  boolean isFull() {
+  /** Names the snapshots whose quota leaves no room for one with {@code terms}; else null. */
+  @Nullable String findExceededQuota(RetentionOptions terms) {
+    List<RetainedSnapshot> ofKind =
+        cuts.values().stream().filter(cut -> cut.terms.kind() == terms.kind()).toList();
+    if (exceedsShare(ofKind, 1)) {
+      return terms.kind().getPluralName();
+    }
+    List<RetainedSnapshot> ofAccount =
+        ofKind.stream().filter(cut -> cut.terms.account().equals(terms.account())).toList();
+    return !terms.account().isEmpty() && exceedsShare(ofAccount, ACCOUNT_SHARE)
+        ? terms.kind().getPluralName() + " of user '" + terms.account() + "'"
+        : null;
+  }
+
+  private boolean exceedsShare(List<RetainedSnapshot> held, double share) {
     long memoryBytes = 0;
-    for (RetainedSnapshot cut : cuts.values()) {
+    for (RetainedSnapshot cut : held) {
       memoryBytes += cut.view instanceof SnapshotView view ? view.getMemoryBytes() : 0;
     }
-    return cuts.size() >= context.limits().maxRetainedSnapshots()
-        || memoryBytes > context.limits().historyBytes();
+    return held.size() >= context.limits().maxRetainedSnapshots() * share
+        || memoryBytes > context.limits().historyBytes() * share;
   }
 
   private void requestCheckpoint(RetainedSnapshot cut) {
@@ -233,7 +254,10 @@ public final class RetainedSnapshots {
   }
 
   private void createNextCheckpoint() {
-    for (RetainedSnapshot cut : cuts.values()) {
+    List<RetainedSnapshot> candidates = new ArrayList<>(cuts.values());
+    // An export fails if it misses its deadline, while a SQL snapshot only stays in memory.
+    candidates.sort(Comparator.comparing(cut -> cut.waitingCalls.isEmpty()));
+    for (RetainedSnapshot cut : candidates) {
       if (!creatingCheckpoint && cut.checkpointRequested && cut.view instanceof SnapshotView view) {
         creatingCheckpoint = true;
         context

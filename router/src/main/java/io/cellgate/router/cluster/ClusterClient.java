@@ -97,7 +97,7 @@ public final class ClusterClient implements Cluster {
 
   @Override
   public void openLongSnapshot(CutOptions options, Callback<ShardSession> callback) {
-    CutSession.openLongSnapshot(this, options.minPosition(), callback);
+    CutSession.openLongSnapshot(this, options, callback);
   }
 
   @Override

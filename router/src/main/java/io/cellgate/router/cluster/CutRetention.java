@@ -1,5 +1,7 @@
 package io.cellgate.router.cluster;
 
+import io.cellgate.core.shard.CutOwner;
+import io.cellgate.transport.protocol.SnapshotKind;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -23,6 +25,7 @@ final class CutRetention {
   private static final long RETENTION_DELAY_NANOS = SECONDS.toNanos(1);
 
   private final ClusterClient client;
+  private final CutOwner owner;
   private @Nullable SnapshotLease lease;
   private @Nullable Set<Integer> unfinishedShards;
   private Cancellable scanTimer = Cancellable.NONE;
@@ -31,14 +34,16 @@ final class CutRetention {
   /** The shards that checked the cut's freshness for the current statement as they retained it. */
   private @Nullable BitSet checkedShards;
 
-  CutRetention(ClusterClient client) {
+  CutRetention(ClusterClient client, CutOwner owner) {
     this.client = client;
+    this.owner = owner;
   }
 
   /** Releases what is retained, and retains {@code target} on every shard. */
   void retainAllShards(ReplicaCall.Target target, Consumer<List<Reply>> onReplies) {
     release();
-    SnapshotLease current = getLease();
+    SnapshotLease current = new SnapshotLease(client, SnapshotKind.TRANSACTION, owner);
+    lease = current;
     ReplyCollector.collect(
         client.getShardCount(),
         (shard, onReply) -> current.retain(shard, target, onReply),
@@ -130,7 +135,7 @@ final class CutRetention {
 
   private SnapshotLease getLease() {
     if (lease == null) {
-      lease = new SnapshotLease(client);
+      lease = new SnapshotLease(client, SnapshotKind.SCAN, owner);
     }
     return lease;
   }

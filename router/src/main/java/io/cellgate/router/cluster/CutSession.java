@@ -47,12 +47,12 @@ final class CutSession implements ShardSession {
     this.options = options;
     this.maxStalenessNanos = Math.min(options.maxStalenessNanos(), Cluster.MAX_STALENESS_NANOS);
     this.policy = CutPolicy.create(client, options.recency());
-    this.retention = new CutRetention(client);
+    this.retention = new CutRetention(client, options.owner());
   }
 
   /** Opens a session at a strong cut that is retained on every shard, and never checked again. */
   static void openLongSnapshot(
-      ClusterClient client, long minPosition, Callback<ShardSession> callback) {
+      ClusterClient client, CutOptions requested, Callback<ShardSession> callback) {
     client
         .getStrongCuts()
         .repeatRound(
@@ -61,8 +61,8 @@ final class CutSession implements ShardSession {
               // If a primary is out of reach, the replicas prove that the cut has no staleness.
               CutOptions options =
                   new CutOptions(
-                      Math.max(minPosition, cut.position()),
-                      cut.isComplete() ? Cluster.MAX_STALENESS_NANOS : 0);
+                      Math.max(requested.minPosition(), cut.position()),
+                      cut.isComplete() ? Cluster.MAX_STALENESS_NANOS : 0, requested.owner());
               new CutSession(client, options).retainAllShards(callback);
             });
   }

@@ -1,5 +1,7 @@
 package io.cellgate.router.cluster;
 
+import io.cellgate.core.shard.CutOwner;
+import io.cellgate.transport.protocol.SnapshotKind;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -25,13 +27,28 @@ final class SnapshotLease {
 
   private final ClusterClient client;
   private final long id;
+  private final RetentionOptions terms;
   private final Map<Integer, List<Integer>> replicaIndexesByShard = new TreeMap<>();
   private Cancellable renewal;
   private boolean released;
 
-  SnapshotLease(ClusterClient client) {
+  SnapshotLease(ClusterClient client, SnapshotKind kind, CutOwner owner) {
     this.client = client;
     this.id = client.getLoop().getRandom().nextLong();
+    String description =
+        "%s of %s in site %s"
+            .formatted(
+                kind == SnapshotKind.SCAN ? "slow scan" : "SQL snapshot",
+                owner.describe(),
+                client.getMonitor().getSite());
+    this.terms =
+        new RetentionOptions(
+            id,
+            kind,
+            owner.account(),
+            description,
+            LEASE_NANOS,
+            RetentionOptions.DEFAULT_DISK_BUDGET_BYTES);
     this.renewal = client.getLoop().schedule(LEASE_NANOS / 6, this::renewLeases);
   }
 
@@ -76,12 +93,7 @@ final class SnapshotLease {
             options ->
                 new Request.RetainSnapshot(
                     options,
-                    new RetentionOptions(
-                        id,
-                        "SQL snapshot in site " + client.getMonitor().getSite(),
-                        LEASE_NANOS,
-                        RetentionOptions.DEFAULT_DISK_BUDGET_BYTES),
-                    false),
+                    terms, false),
             (reply, replicaIndex) -> {
               recordHolder(shard, reply, replicaIndex);
               listener.onReply(reply, replicaIndex);

@@ -66,7 +66,7 @@ public final class SimulatedExport {
     Request.ReadOptions options =
         new Request.ReadOptions(position, Cluster.MAX_STALENESS_NANOS, SECONDS.toNanos(1));
     RetentionOptions terms =
-        new RetentionOptions(
+        RetentionOptions.createForExport(
             SNAPSHOT_ID, "export", LEASE_NANOS, RetentionOptions.DEFAULT_DISK_BUDGET_BYTES);
     for (SimulatedNode holder : holders) {
       callReplica(holder, new Request.RetainSnapshot(options, terms, true), _ -> {});

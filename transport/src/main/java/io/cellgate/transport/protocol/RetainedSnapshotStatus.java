@@ -12,12 +12,13 @@ import io.cellgate.core.codec.ByteWriter;
 public record RetainedSnapshotStatus(
     long id,
     long position,
+    SnapshotKind kind,
     String owner,
     boolean durable,
     long remainingLeaseNanos,
     long retainedBytes) {
   void writeTo(ByteWriter writer) {
-    writer.writeLong(id).writeLong(position).writeString(owner).writeBoolean(durable);
+    writer.writeLong(id).writeLong(position).writeEnum(kind).writeString(owner).writeBoolean(durable);
     writer.writeVarLong(remainingLeaseNanos).writeVarLong(retainedBytes);
   }
 
@@ -25,6 +26,7 @@ public record RetainedSnapshotStatus(
     return new RetainedSnapshotStatus(
         reader.readLong(),
         reader.readLong(),
+        reader.readEnum(SnapshotKind.values()),
         reader.readString(),
         reader.readBoolean(),
         reader.readVarLong(),

@@ -1,0 +1,18 @@
+package io.cellgate.transport.protocol;
+
+/** What a snapshot is retained for. Each kind has its own quota. Checkpoints store the ordinal. */
+public enum SnapshotKind {
+  EXPORT("exports"),
+  TRANSACTION("long snapshots"),
+  SCAN("slow scans");
+
+  private final String pluralName;
+
+  SnapshotKind(String pluralName) {
+    this.pluralName = pluralName;
+  }
+
+  public String getPluralName() {
+    return pluralName;
+  }
+}
