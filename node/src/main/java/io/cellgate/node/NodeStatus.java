@@ -9,6 +9,7 @@ import java.util.List;
  *
  * @param lagNanos how far {@code closedPosition} is behind this process's position clock
  * @param proofAgeNanos the age of the newest freshness proof, or -1 if there is none
+ * @param outcomeCount the cross-shard outcomes and fences that the replica keeps
  */
 public record NodeStatus(
     Role role,
@@ -21,6 +22,7 @@ public record NodeStatus(
     int waitingReadCount,
     int openTransactionCount,
     int lockCount,
+    int outcomeCount,
     List<RetainedSnapshotStatus> retainedSnapshots,
     List<InDoubt> inDoubt,
     ReplicationStatus replication) {

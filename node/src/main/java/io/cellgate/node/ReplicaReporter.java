@@ -16,7 +16,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends this replica's progress to the trackers that subscribe, and hears the cluster's from them.
+ * Sends this replica's progress to the trackers that subscribe, and hears their clocks.
  */
 final class ReplicaReporter {
   private static final long MIN_INTERVAL_NANOS = MILLISECONDS.toNanos(25);
@@ -33,17 +33,11 @@ final class ReplicaReporter {
   private long lastReportNanoTime;
   private ReplicaReport lastReport = ReplicaReport.DOWN;
   private @Nullable Cancellable delayedReport;
-  private long resolvedEverywhere;
 
   ReplicaReporter(NodeContext context, BooleanSupplier isReadable) {
     this.context = context;
     this.isReadable = isReadable;
     this.lastReportNanoTime = context.loop().nanoTime();
-  }
-
-  /** Returns a position at or below which no shard has anything in doubt. */
-  long getResolvedEverywhere() {
-    return resolvedEverywhere;
   }
 
   Connection.Handler accept(Connection tracker) {
@@ -52,7 +46,6 @@ final class ReplicaReporter {
       @Override
       public void onMessage(ByteReader message) {
         context.clock().observe(message.readLong());
-        resolvedEverywhere = Math.max(resolvedEverywhere, message.readLong());
       }
 
       @Override

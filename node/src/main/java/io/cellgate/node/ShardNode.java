@@ -142,6 +142,7 @@ public final class ShardNode {
         reads.getWaitingCount(),
         primary == null ? 0 : primary.getOpenTransactionCount(),
         primary == null ? 0 : primary.getLockCount(),
+        state.getOutcomes().getLogged().size(),
         snapshotReads.getStatuses(),
         inDoubt,
         log.getStatus());
@@ -248,7 +249,7 @@ public final class ShardNode {
     laggingRunCount = isApplyBehind() ? Math.min(laggingRunCount + 1, MAX_LAGGING_RUNS) : 0;
     log.setDraining(draining || isApplyLagging());
     if (primary != null) {
-      primary.runMaintenance(reporter.getResolvedEverywhere());
+      primary.runMaintenance();
     }
     reads.expire();
     snapshotReads.runMaintenance(primary != null);

@@ -244,20 +244,11 @@ final class CommitParticipant {
         () -> call.reply(new Reply.Unavailable(true)));
   }
 
-  /**
-   * Forgets old outcomes.
-   *
-   * @param resolvedEverywhere a position at or below which no shard has anything in doubt
-   */
-  void raiseWatermark(long resolvedEverywhere) {
-    long retentionNanos = context.limits().outcomeRetentionNanos();
-    long watermark = Math.min(resolvedEverywhere, state.getClosedPosition() - retentionNanos);
-    if (watermark > appendedWatermark + retentionNanos / 4
-        && state.getOutcomes().hasOutcomeBelow(watermark)) {
-      appendedWatermark = watermark;
-      context.counters().getCounter("node_outcome_horizons_total").increment();
-      context.log().append(new Command.Watermark(watermark).encode());
-    }
+  /** Appends {@code command}, refuses the ids below its watermark at once, and returns its index. */
+  long expireOutcomes(Command.ExpireOutcomes command) {
+    appendedWatermark = Math.max(appendedWatermark, command.watermark());
+    context.counters().getCounter("node_outcome_horizons_total").increment();
+    return context.log().append(command.encode()).index();
   }
 
   /** Runs {@code onApplied} once the entry {@code index} is applied, at once if it already is. */

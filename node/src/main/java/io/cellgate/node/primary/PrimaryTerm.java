@@ -37,6 +37,8 @@ public final class PrimaryTerm {
   private final LockTable locks;
   private final CommitParticipant commits;
   private final InDoubtRecovery recovery;
+  private final ResolveReports resolveReports;
+  private final OutcomeCollector outcomeCollector;
   private final TransferGate transferGate;
   private final HistoryLeases historyLeases;
   private final Map<TransactionKey, OpenTransaction> transactions = new LinkedHashMap<>();
@@ -49,6 +51,9 @@ public final class PrimaryTerm {
     this.commits = new CommitParticipant(context, locks);
     this.recovery = new InDoubtRecovery(context, topology, network, commits);
     this.historyLeases = new HistoryLeases(context.loop());
+    this.resolveReports = new ResolveReports(context, topology, network);
+    this.outcomeCollector =
+        new OutcomeCollector(context, topology.getShardCount(), commits, resolveReports);
     this.transferGate = new TransferGate(context);
   }
 
@@ -60,6 +65,7 @@ public final class PrimaryTerm {
       case Request.Commit commit -> commit(call, commit);
       case Request.Resolve resolve -> commits.resolve(resolve.commitId(), resolve.commitPosition());
       case Request.GetTransactionStatus queryStatus -> commits.queryStatus(call, queryStatus);
+      case Request.GetResolveReports _ -> call.reply(resolveReports.createReply());
       case Request.Rollback rollback -> {
         OpenTransaction transaction = findTransaction(call, rollback.owner());
         if (transaction != null) {
@@ -180,12 +186,13 @@ public final class PrimaryTerm {
     abortAll(_ -> true, new Reply.Unavailable(false));
     commits.onDeposed();
     recovery.stop();
+    resolveReports.stop();
   }
 
-  /** Runs periodic work. No shard has anything in doubt at or below {@code resolvedEverywhere}. */
-  public void runMaintenance(long resolvedEverywhere) {
+  public void runMaintenance() {
     recovery.queryOverdueTransactions();
-    commits.raiseWatermark(resolvedEverywhere);
+    outcomeCollector.collectOutcomes();
+    resolveReports.requestMissingReport();
     abortLargestTransactions();
   }
 

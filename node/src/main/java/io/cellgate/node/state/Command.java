@@ -50,6 +50,8 @@ public sealed interface Command {
       case Resolve.TAG -> new Resolve(TransactionId.readFrom(reader), reader.readLong());
       case Fence.TAG -> new Fence(TransactionId.readFrom(reader));
       case Watermark.TAG -> new Watermark(reader.readLong());
+      case ExpireOutcomes.TAG ->
+          new ExpireOutcomes(reader.readLong(), reader.readList(TransactionId::readFrom));
       default ->
           throw new IllegalStateException("log command tag " + tag + " is from a newer release");
     };
@@ -148,7 +150,20 @@ public sealed interface Command {
     }
   }
 
-  /** Forgets the outcomes below {@code position}, and rejects all ids below it from now on. */
+  /** Rejects all ids below {@code watermark} from now on, and deletes the outcomes of {@code ids}. */
+  record ExpireOutcomes(long watermark, List<TransactionId> ids) implements Command {
+    static final int TAG = 10;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TAG).writeLong(watermark).writeList(ids, TransactionId::writeTo);
+    }
+  }
+
+  /**
+   * {@link ExpireOutcomes} of all outcomes below {@code position}. Only the logs of earlier releases
+   * have it, which appended it once no shard had anything in doubt below that position.
+   */
   record Watermark(long position) implements Command {
     static final int TAG = 5;
 

@@ -1,5 +1,6 @@
 package io.cellgate.node.state;
 
+import java.util.Collection;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.KeyValueReader;
@@ -17,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * The outcomes of recent commits on one shard, and the positions below which they are forgotten.
  */
 public final class OutcomeTable {
-  /** Cross-shard outcomes and fences. Replicated state, forgotten only by a logged watermark. */
-  private final Map<TransactionId, Outcome> logged = new LinkedHashMap<>();
+  /** Cross-shard outcomes and fences. Replicated state, which only a log entry deletes. */
+  private final Map<TransactionId, LoggedOutcome> logged = new LinkedHashMap<>();
 
   /** In log order. No other shard depends on these, so they are not stored and expire locally. */
   private final LinkedHashMap<TransactionId, Outcome> singleShard = new LinkedHashMap<>();
@@ -33,7 +34,7 @@ public final class OutcomeTable {
     byte[] storedWatermark = engine.get(MetadataKey.WATERMARK.getKey());
     watermark = storedWatermark == null ? 0 : new ByteReader(storedWatermark).readLong();
     MetadataKey.OUTCOME.forEachEntry(
-        engine, (id, value) -> logged.put(id, toOutcome(value.readLong())));
+        engine, (id, value) -> logged.put(id, LoggedOutcome.decode(id, value)));
   }
 
   public long getWatermark() {
@@ -41,8 +42,8 @@ public final class OutcomeTable {
   }
 
   @Nullable Outcome find(TransactionId id) {
-    Outcome outcome = logged.get(id);
-    return outcome == null ? singleShard.get(id) : outcome;
+    LoggedOutcome outcome = logged.get(id);
+    return outcome == null ? singleShard.get(id) : outcome.toReply();
   }
 
   /** Returns whether a missing record of {@code id} could have existed once. */
@@ -50,9 +51,9 @@ public final class OutcomeTable {
     return id.position() < (crossShard ? watermark : Math.max(watermark, singleShardFloor));
   }
 
-  /** Returns whether a watermark at {@code position} would forget anything. */
-  public boolean hasOutcomeBelow(long position) {
-    return logged.entrySet().stream().anyMatch(entry -> isBelow(entry, position));
+  /** Returns the cross-shard outcomes and the fences, roughly oldest first. */
+  public Collection<LoggedOutcome> getLogged() {
+    return logged.values();
   }
 
   void addSingleShard(TransactionId id, long position, byte[] output) {
@@ -66,9 +67,10 @@ public final class OutcomeTable {
   }
 
   /** Records an outcome and returns the write that stores it. */
-  Write addLogged(TransactionId id, long commitPosition) {
-    logged.put(id, toOutcome(commitPosition));
-    return new Write(MetadataKey.OUTCOME.getKey(id), encodePosition(commitPosition));
+  Write addLogged(TransactionId id, long commitPosition, List<Integer> participants) {
+    LoggedOutcome outcome = LoggedOutcome.create(id, commitPosition, participants);
+    logged.put(id, outcome);
+    return new Write(MetadataKey.OUTCOME.getKey(id), outcome.encode());
   }
 
   /**
@@ -80,28 +82,22 @@ public final class OutcomeTable {
     return new Write(MetadataKey.WATERMARK.getKey(), encodePosition(watermark));
   }
 
-  /** Applies a watermark and returns the writes that store it. */
-  List<Write> raiseWatermark(long position) {
+  /** Applies {@link Command.ExpireOutcomes} and returns the writes that store it. */
+  List<Write> expireOutcomes(long position, List<TransactionId> ids) {
     List<Write> writes = new ArrayList<>();
     writes.add(expireUnknownBelow(position));
-    for (var entries = logged.entrySet().iterator(); entries.hasNext(); ) {
-      var entry = entries.next();
-      if (isBelow(entry, watermark)) {
-        writes.add(new Write(MetadataKey.OUTCOME.getKey(entry.getKey()), null));
-        entries.remove();
-      }
+    for (TransactionId id : ids) {
+      logged.remove(id);
+      writes.add(new Write(MetadataKey.OUTCOME.getKey(id), null));
     }
     return writes;
   }
 
-  private static boolean isBelow(Map.Entry<TransactionId, Outcome> entry, long position) {
-    return Math.max(entry.getKey().position(), entry.getValue().position()) < position;
-  }
-
-  private static Outcome toOutcome(long commitPosition) {
-    return commitPosition == Request.Resolve.ABORTED
-        ? Outcome.ABORTED
-        : new Outcome(Outcome.State.COMMITTED, commitPosition);
+  /** Applies {@link Command.Watermark} and returns the writes that store it. */
+  List<Write> expireAllBelow(long position) {
+    return expireOutcomes(
+        position,
+        getLogged().stream().filter(outcome -> outcome.isBelow(position)).map(LoggedOutcome::id).toList());
   }
 
   private static byte[] encodePosition(long position) {

@@ -1,5 +1,6 @@
 package io.cellgate.node.state;
 
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.codec.ByteReader;
@@ -181,13 +182,15 @@ public final class ShardState {
           proofs.recordResolvedCommit(preparePosition, commitPosition);
         }
         change.metadata().add(new Write(MetadataKey.PREPARE.getKey(id), null));
-        change.metadata().add(outcomes.addLogged(id, commitPosition));
+        change.metadata().add(outcomes.addLogged(id, commitPosition, transaction.command().participants()));
         inDoubt.remove(transaction.intent());
       }
       case Command.Fence fence ->
-          change.metadata().add(outcomes.addLogged(fence.id(), Request.Resolve.ABORTED));
-      case Command.Watermark watermark ->
-          change.metadata().addAll(outcomes.raiseWatermark(watermark.position()));
+          change.metadata().add(outcomes.addLogged(fence.id(), Request.Resolve.ABORTED, List.of()));
+      case Command.ExpireOutcomes(long watermark, List<TransactionId> ids) ->
+          change.metadata().addAll(outcomes.expireOutcomes(watermark, ids));
+      case Command.Watermark(long watermark) ->
+          change.metadata().addAll(outcomes.expireAllBelow(watermark));
     }
   }
 

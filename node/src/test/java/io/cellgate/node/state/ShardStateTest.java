@@ -94,6 +94,33 @@ class ShardStateTest {
   }
 
   @Test
+  void committedOutcomeOutlivesTheWatermarkUntilAnEntryNamesIt() {
+    applyCommand(10, PREPARE);
+    applyCommand(30, new Command.Resolve(ID, 20));
+    applyCommand(41, new Command.ExpireOutcomes(40, List.of()));
+    reloadState();
+    assertThat(state.getOutcomes().getWatermark()).isEqualTo(40);
+    assertThat(state.getOutcomes().getLogged())
+        .flatMap(outcome -> outcome.getPossibleParticipants(3).boxed().toList())
+        .containsExactly(0, 1);
+    applyCommand(42, new Command.ExpireOutcomes(40, List.of(ID)));
+    reloadState();
+    assertThat(state.findOutcome(ID)).isNull();
+  }
+
+  @Test
+  void outcomeOfFormat1WaitsForEveryShard() {
+    byte[] value = {0, 0, 0, 0, 0, 0, 0, 20};
+    engine.tryWrite(List.of(new Write(MetadataKey.OUTCOME.getKey(ID), value)), List.of());
+    reloadState();
+
+    assertThat(state.findOutcome(ID).position()).isEqualTo(20);
+    assertThat(state.getOutcomes().getLogged())
+        .flatMap(outcome -> outcome.getPossibleParticipants(3).boxed().toList())
+        .containsExactly(0, 1, 2);
+  }
+
+  @Test
   void largeTransactionStaysInDoubtUntilItsLastPartIsApplied() {
     List<Write> writes =
         IntStream.rangeClosed(0, 2 * ShardState.MAX_VERSIONS_PER_STEP)

@@ -244,8 +244,7 @@ public final class ClusterMonitor {
     if (tracker != null) {
       tracker.publish();
       if (updateCount++ % UPDATES_PER_BROADCAST == 0) {
-        tracker.broadcastProgress(
-            shards.stream().mapToLong(ShardHealth::getResolvedOnAnyReplica).min().orElseThrow());
+        tracker.broadcastClock();
       }
     }
   }

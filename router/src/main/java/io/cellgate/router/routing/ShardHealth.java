@@ -54,7 +54,6 @@ final class ShardHealth {
   private final boolean hasOneLocalReplica;
   private long closedPosition;
   private long resolvedPosition;
-  private long resolvedOnAnyReplica;
   private long recoveryEpoch;
   private long lastAdvancedPosition;
   private long lastAdvanceNanoTime;
@@ -84,7 +83,6 @@ final class ShardHealth {
     if (!replica.reportedDown) {
       lastReportNanoTime = nanoTime;
     }
-    resolvedOnAnyReplica = Math.max(resolvedOnAnyReplica, report.resolvedPosition());
   }
 
   /** Returns the highest closed position among the replicas that would serve this site's reads. */
@@ -97,9 +95,6 @@ final class ShardHealth {
     return resolvedPosition;
   }
 
-  long getResolvedOnAnyReplica() {
-    return resolvedOnAnyReplica;
-  }
 
   /**
    * Returns whether the closed position has stopped for lack of a primary. That lasts until it

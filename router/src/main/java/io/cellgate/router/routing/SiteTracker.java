@@ -85,10 +85,10 @@ final class SiteTracker {
     unpublished.truncate(0);
   }
 
-  /** Keeps the shards' clocks together, and tells them which outcomes no one needs any more. */
-  void broadcastProgress(long resolvedEverywhere) {
+  /** Keeps the shards' clocks together. */
+  void broadcastClock() {
     for (Subscription node : nodes) {
-      node.send(writer -> writer.writeLong(clock.getPosition()).writeLong(resolvedEverywhere));
+      node.send(writer -> writer.writeLong(clock.getPosition()));
     }
   }
 

@@ -38,6 +38,17 @@ public final class Liveness {
     return null;
   }
 
+  /** Describes a replica that is down or still keeps the outcome of a commit; else null. */
+  public static @Nullable String findKeptOutcome(SimulatedCluster cluster) {
+    for (SimulatedNode replica : cluster.getNodes()) {
+      NodeStatus status = replica.findStatus();
+      if (status == null || status.outcomeCount() > 0) {
+        return replica + " keeps outcomes: " + status;
+      }
+    }
+    return null;
+  }
+
   private static boolean isIdle(SimulatedNode replica) {
     NodeStatus status = replica.findStatus();
     return status != null

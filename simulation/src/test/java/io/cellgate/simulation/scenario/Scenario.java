@@ -69,9 +69,13 @@ abstract class Scenario {
    * retained snapshot is copied one key at a time.
    */
   static ClusterConfig createConfig(int maxEntryBytes, int messageBytes) {
+    return createConfig(DEFAULT_CONFIG.shardCount(), maxEntryBytes, messageBytes);
+  }
+
+  static ClusterConfig createConfig(int shardCount, int maxEntryBytes, int messageBytes) {
     ReplicationOptions log = DEFAULT_CONFIG.replication();
     NodeLimits limits = DEFAULT_CONFIG.nodeLimits();
-    return DEFAULT_CONFIG.withLimits(
+    return ClusterConfig.createDefault(shardCount).withLimits(
         new ReplicationOptions(
             log.idleIntervalNanos(),
             log.failbackDelayNanos(),

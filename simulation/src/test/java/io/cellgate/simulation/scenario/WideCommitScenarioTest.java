@@ -1,5 +1,6 @@
 package io.cellgate.simulation.scenario;
 
+import io.cellgate.simulation.cluster.Liveness;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -77,6 +78,18 @@ final class WideCommitScenarioTest extends Scenario {
     assertThat(cluster.getCounters().getValues().get("node_recovered_transactions_total"))
         .isEqualTo(transactionCount * SHARD_COUNT);
     assertThat(countCommittedWrites(createRows(transactionCount - 1))).containsOnly(1);
+  }
+
+  @Test
+  void confirmingResolvesTakesFewRequestsPerShard() {
+    for (int key = 0; key < 4; key++) {
+      assertThat(run("a", planWrite(createRows(key))).getError()).isNull();
+    }
+    simulation.waitUntilSolved(() -> Liveness.findKeptOutcome(cluster));
+
+    // Without relayed reports, each shard would ask all 47 others.
+    assertThat(cluster.getCounters().getValues().get("node_resolve_report_requests_total"))
+        .isBetween(1L, 12L * SHARD_COUNT);
   }
 
   private static Row[] createRows(int key) {

@@ -31,6 +31,7 @@ public sealed interface Reply extends Message {
       case Executed.TAG -> Executed.readFields(reader);
       case Outcome.TAG -> Outcome.readFields(reader);
       case Unavailable.TAG -> new Unavailable(reader.readBoolean());
+      case ResolveReports.TAG -> new ResolveReports(reader.readList(ResolveReport::readFrom));
       case Size.TAG -> new Size(reader.readVarLong());
       case Chunk.TAG -> new Chunk(reader.readBytes(), reader.readInt());
       case SnapshotList.TAG ->
@@ -127,6 +128,16 @@ public sealed interface Reply extends Message {
     @Override
     public void writeTo(ByteWriter writer) {
       writer.writeByte(TAG).writeLong(position);
+    }
+  }
+
+  /** A shard's own report, and then those that it has of other shards. */
+  record ResolveReports(List<ResolveReport> reports) implements Reply {
+    static final int TAG = 55;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TAG).writeList(reports, ResolveReport::writeTo);
     }
   }
 

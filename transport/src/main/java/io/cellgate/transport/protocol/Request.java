@@ -59,6 +59,7 @@ public sealed interface Request extends Message {
       case Resolve.TAG -> new Resolve(TransactionId.readFrom(reader), reader.readLong());
       case GetTransactionStatus.TAG ->
           new GetTransactionStatus(TransactionId.readFrom(reader), reader.readBoolean());
+      case GetResolveReports.TAG -> new GetResolveReports();
       case DeadlockProbe.TAG -> DeadlockProbe.readFields(reader);
       default -> throw new IllegalArgumentException("unknown request tag " + tag);
     };
@@ -475,6 +476,16 @@ public sealed interface Request extends Message {
     @Override
     public void writeTo(ByteWriter writer) {
       owner.writeTo(writer.writeByte(TAG));
+    }
+  }
+
+  /** Answered by {@link Reply.ResolveReports}. */
+  record GetResolveReports() implements ForPrimary {
+    static final int TAG = 55;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TAG);
     }
   }
 

@@ -1,0 +1,132 @@
+package io.cellgate.node.primary;
+
+import io.cellgate.core.topology.NodeSpec;
+import io.cellgate.core.topology.Topology;
+import io.cellgate.node.service.NodeContext;
+import io.cellgate.node.state.LoggedOutcome;
+import io.cellgate.node.state.ShardState;
+import io.cellgate.transport.Network;
+import io.cellgate.transport.protocol.NodeLink;
+import io.cellgate.transport.protocol.Reply;
+import io.cellgate.transport.protocol.Request;
+import io.cellgate.transport.protocol.ResolveReport;
+import io.cellgate.transport.protocol.TransactionId;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * The newest {@link ResolveReport} that a primary has of each other shard. One report confirms any
+ * number of transactions, and each answer relays the reports of third shards, so a primary asks
+ * only a few of its peers and keeps no connection to them. See journal/outcome-collection.md.
+ */
+final class ResolveReports {
+  private static final int MAX_OPEN_LINKS = 8;
+  private static final int MAX_LISTED_IDS = 65_536;
+
+  /** Longer reports come only from their own shard, which bounds an answer with many shards. */
+  private static final int MAX_RELAYED_IDS = 16;
+
+  /** A report ends this part of the retention time ago, where normally nothing is in doubt. */
+  private static final int REPORT_DELAY_DIVISOR = 4;
+
+  private final NodeContext context;
+  private final Topology topology;
+  private final Network network;
+  private final Map<Integer, ResolveReport> reports = new TreeMap<>();
+  private final Map<Integer, NodeLink> openLinks = new TreeMap<>();
+
+  /** By shard, the refusals so far. They rotate the choice of its replica until one is primary. */
+  private final Map<Integer, Integer> refusalCounts = new HashMap<>();
+
+  private final BitSet missingShards = new BitSet();
+
+  ResolveReports(NodeContext context, Topology topology, Network network) {
+    this.context = context;
+    this.topology = topology;
+    this.network = network;
+  }
+
+  boolean confirmsResolve(int shard, LoggedOutcome outcome) {
+    ResolveReport report = reports.get(shard);
+    return report != null && report.confirmsResolve(outcome.id(), outcome.commitPosition());
+  }
+
+  /** Asks each of {@code shards} once, unless a newer report of it is relayed first. */
+  void markMissing(BitSet shards) {
+    missingShards.or(shards);
+  }
+
+  /** Sends at most one request. The shard is random, so that reports spread in few steps. */
+  void requestMissingReport() {
+    int[] shards = missingShards.stream().filter(shard -> !openLinks.containsKey(shard)).toArray();
+    if (shards.length == 0 || openLinks.size() >= MAX_OPEN_LINKS) {
+      return;
+    }
+    int shard = shards[context.loop().getRandom().nextInt(shards.length)];
+    List<NodeSpec> replicas = topology.getReplicas(shard);
+    NodeSpec replica = replicas.get(refusalCounts.getOrDefault(shard, 0) % replicas.size());
+    NodeLink link = new NodeLink(replica.id(), context.loop(), network, context.clock(), _ -> {});
+    openLinks.put(shard, link);
+    context.counters().getCounter("node_resolve_report_requests_total").increment();
+    link.call(
+        new Request.GetResolveReports(),
+        reply -> {
+          openLinks.remove(shard);
+          link.close();
+          if (reply instanceof Reply.ResolveReports(List<ResolveReport> received)) {
+            received.forEach(this::addReport);
+            missingShards.clear(shard);
+          } else if (refusalCounts.merge(shard, 1, Integer::sum) % replicas.size() == 0) {
+            missingShards.clear(shard);
+          }
+        });
+  }
+
+  Reply createReply() {
+    List<ResolveReport> sent = new ArrayList<>(List.of(createOwnReport()));
+    reports.values().stream()
+        .filter(report -> report.inDoubt().size() <= MAX_RELAYED_IDS)
+        .forEach(sent::add);
+    return new Reply.ResolveReports(sent);
+  }
+
+  void stop() {
+    List.copyOf(openLinks.values()).forEach(NodeLink::close);
+  }
+
+  /** Uses applied entries only: an appended RESOLVE can still be lost in a failover. */
+  private ResolveReport createOwnReport() {
+    long position =
+        context.state().getClosedPosition()
+            - context.limits().outcomeRetentionNanos() / REPORT_DELAY_DIVISOR;
+    Set<TransactionId> inDoubt = new LinkedHashSet<>();
+    for (ShardState.Prepared prepared : context.state().getPrepared()) {
+      if (prepared.intent().getPosition() > position || inDoubt.size() == MAX_LISTED_IDS) {
+        position = Math.min(position, prepared.intent().getPosition() - 1);
+        break;
+      }
+      inDoubt.add(prepared.command().id());
+    }
+    return new ResolveReport(context.spec().shard(), position, inDoubt);
+  }
+
+  private void addReport(ResolveReport report) {
+    ResolveReport known = reports.get(report.shard());
+    if (report.shard() == context.spec().shard()
+        || (known != null && known.position() >= report.position())) {
+      return;
+    }
+    reports.put(report.shard(), report);
+    // A report below the watermark cannot confirm all that the next pass will check.
+    if (report.position()
+        >= context.state().getClosedPosition() - context.limits().outcomeRetentionNanos()) {
+      missingShards.clear(report.shard());
+    }
+  }
+}
