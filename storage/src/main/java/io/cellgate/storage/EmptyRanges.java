@@ -1,5 +1,6 @@
 package io.cellgate.storage;
 
+import java.util.ArrayList;
 import io.cellgate.core.shard.KeyRange;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -64,6 +65,20 @@ final class EmptyRanges {
               : new KeyRange(entry.range().end(), range.end());
     }
     return remaining;
+  }
+
+  /** Returns the parts of {@code range} that can have a row at {@code position} or later. */
+  List<KeyRange> subtractFrom(KeyRange range, long position) {
+    List<KeyRange> parts = new ArrayList<>(1);
+    KeyRange remaining = trimRange(range, false, position);
+    for (Entry entry : remaining.selectFrom(entries).values()) {
+      if (entry.position() <= position) {
+        parts.add(new KeyRange(remaining.start(), entry.range().start()));
+        remaining = new KeyRange(entry.range().end(), range.end());
+      }
+    }
+    parts.add(remaining);
+    return parts;
   }
 
   private @Nullable Entry findEntry(byte[] key) {

@@ -118,8 +118,22 @@ public final class VersionStore {
     return chains.findChain(key);
   }
 
-  public Iterable<VersionChain> findChains(KeyRange range) {
-    return () -> chains.iterateChains(range, false);
+  /**
+   * Returns the chains in {@code range} that have a version above {@code position}. It visits no
+   * tombstones that a scan at {@code position} would jump over.
+   */
+  public List<VersionChain> findChainsAbove(KeyRange range, long position) {
+    List<VersionChain> found = new ArrayList<>();
+    for (KeyRange part : emptyRanges.subtractFrom(range, position)) {
+      chains
+          .iterateChains(part, false)
+          .forEachRemaining(chain -> {
+            if (chain.getNewest().commitPosition() > position) {
+              found.add(chain);
+            }
+          });
+    }
+    return found;
   }
 
   public byte @Nullable [] get(byte[] key, long position) {

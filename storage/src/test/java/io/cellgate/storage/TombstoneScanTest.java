@@ -1,5 +1,6 @@
 package io.cellgate.storage;
 
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.shard.Cursor;
@@ -103,6 +104,7 @@ class TombstoneScanTest {
   void scansMatchEveryPositionUnderRandomRangeWrites() {
     Random random = new Random(1);
     int keyCount = 3000;
+    int[] newestPositions = new int[2 * keyCount];
     List<BitSet> states = new ArrayList<>(List.of(new BitSet()));
     for (int step = 0; step < 1200; step++) {
       int first = random.nextInt(keyCount);
@@ -112,6 +114,7 @@ class TombstoneScanTest {
       state.set(first, end, isPresent);
       states.add(state);
       commitKeys(IntStream.range(first, end), isPresent);
+      Arrays.fill(newestPositions, first, end, position);
       evictThrough(position - random.nextInt(5, 60));
       if (step % 400 == 399) {
         engine.flush();
@@ -124,6 +127,8 @@ class TombstoneScanTest {
             states.get(cut).stream().filter(key -> key >= start && key < limit).boxed().toList();
         assertThat(scanStore(new KeyRange(toKey(start), toKey(limit)), descending, cut).rows())
             .isEqualTo(descending ? expected.reversed() : expected);
+        assertThat(store.findChainsAbove(new KeyRange(toKey(start), toKey(limit)), cut))
+            .hasSize((int) IntStream.range(start, limit).filter(key -> newestPositions[key] > cut).count());
       }
     }
   }

@@ -206,7 +206,7 @@ final class CurrentReader implements LockingReader {
   /** Records that {@code range} was read, and that nothing in it blocks {@code mode}. */
   void coverRange(KeyRange range, LockMode mode) {
     commits.getUnapplied().findNewestDecided(range, false).forEach(this::coverUnapplied);
-    for (VersionChain chain : versions.findChains(range)) {
+    for (VersionChain chain : versions.findChainsAbove(range, transaction.snapshot)) {
       requireSnapshot(chain.getNewest().commitPosition());
     }
     if (locksRanges) {

@@ -23,7 +23,7 @@ record ReadValidator(NodeContext context, CommitParticipant commits, OpenTransac
       if (transaction.snapshot < versions.getFloorPosition()) {
         return false;
       }
-      for (VersionChain chain : versions.findChains(read.value())) {
+      for (VersionChain chain : versions.findChainsAbove(read.value(), transaction.snapshot)) {
         Version next = chain.findAbove(transaction.snapshot);
         if (next != null && next.commitPosition() <= position) {
           return false;

@@ -1,5 +1,6 @@
 package io.cellgate.node.state;
 
+import io.cellgate.storage.SortedWrites;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.storage.Write;
@@ -14,10 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class Intent {
   public static final long UNDECIDED = 0;
 
-  private static final Comparator<Write> WRITE_ORDER =
-      Comparator.comparing(Write::key, KeyRange.KEY_ORDER);
-
-  private final List<Write> writes;
+  private final SortedWrites writes;
   private final long position;
   private final long dependencyIndex;
   private final Set<Runnable> waiters = new LinkedHashSet<>();
@@ -35,19 +33,18 @@ public final class Intent {
    * @param dependencyIndex the entry that must commit before these values may leave the node
    */
   public Intent(List<Write> writes, long position, long commitPosition, long dependencyIndex) {
-    this.writes = writes;
+    this.writes = new SortedWrites(writes);
     this.position = position;
     this.commitPosition = commitPosition;
     this.dependencyIndex = dependencyIndex;
   }
 
   List<Write> getWrites() {
-    return writes;
+    return writes.writes();
   }
 
   public @Nullable Write findWrite(byte[] key) {
-    int index = searchKey(key);
-    return index < 0 ? null : writes.get(index);
+    return writes.findWrite(key);
   }
 
   /** Returns the first write that a scan of {@code range} meets, or null. */
@@ -58,19 +55,7 @@ public final class Intent {
 
   /** Returns a view of the writes in {@code range}, in the order of a scan. */
   public List<Write> selectWrites(KeyRange range, boolean descending) {
-    int startIndex = findCeilingIndex(range.start());
-    List<Write> selected =
-        writes.subList(startIndex, Math.max(startIndex, findCeilingIndex(range.end())));
-    return descending ? selected.reversed() : selected;
-  }
-
-  private int findCeilingIndex(byte[] key) {
-    int index = searchKey(key);
-    return index < 0 ? ~index : index;
-  }
-
-  private int searchKey(byte[] key) {
-    return Collections.binarySearch(writes, new Write(key, null), WRITE_ORDER);
+    return writes.selectWrites(range, descending);
   }
 
   public long getPosition() {
