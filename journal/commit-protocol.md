@@ -29,7 +29,8 @@ recovering participant then run the same rule (`CommitTally`), and neither decid
   therefore does not end in "outcome unknown" unless the shard stays without a primary.
 - **Forgetting outcomes.** The plan was for each primary to ask its peers whether they had resolved. At full size that
   is over 100 peers per shard per minute. Routers already know each shard's resolved position, and the minimum over all
-  shards proves that every commit below it is resolved everywhere. Trackers pass that number to nodes.
+  shards proves that every commit below it is resolved everywhere. Trackers passed that number to nodes, so
+  one failed shard stopped all deletion. [outcome-collection.md](outcome-collection.md) has what replaced it.
 - **Recovery asks all five copies of a participant at once.** Following "not primary" hints sends the first question to
   the primary that has just vanished, and waits 2 s for the connection to time out.
 - **Deadlocks.** Wound-wait and wait-die abort transactions that are merely queued on a hot row, which is the common case

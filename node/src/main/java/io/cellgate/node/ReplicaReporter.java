@@ -15,9 +15,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Sends this replica's progress to the trackers that subscribe, and hears their clocks.
- */
+/** Sends this replica's progress to the trackers that subscribe, and hears their clocks. */
 final class ReplicaReporter {
   private static final long MIN_INTERVAL_NANOS = MILLISECONDS.toNanos(25);
 

@@ -1,7 +1,7 @@
 package io.cellgate.storage;
 
-import java.util.ArrayList;
 import io.cellgate.core.shard.KeyRange;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.cellgate.storage;
 
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.shard.Cursor;
@@ -10,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
@@ -128,7 +128,11 @@ class TombstoneScanTest {
         assertThat(scanStore(new KeyRange(toKey(start), toKey(limit)), descending, cut).rows())
             .isEqualTo(descending ? expected.reversed() : expected);
         assertThat(store.findChainsAbove(new KeyRange(toKey(start), toKey(limit)), cut))
-            .hasSize((int) IntStream.range(start, limit).filter(key -> newestPositions[key] > cut).count());
+            .hasSize(
+                (int)
+                    IntStream.range(start, limit)
+                        .filter(key -> newestPositions[key] > cut)
+                        .count());
       }
     }
   }

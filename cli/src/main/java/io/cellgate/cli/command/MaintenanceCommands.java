@@ -1,9 +1,5 @@
 package io.cellgate.cli.command;
 
-import io.cellgate.transport.protocol.RetainedSnapshotStatus;
-import io.cellgate.transport.protocol.SnapshotKind;
-import java.util.ArrayList;
-import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.node.NodeStatus;
@@ -15,7 +11,11 @@ import io.cellgate.server.admin.Polling;
 import io.cellgate.server.admin.ProcessStatus;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.Placement;
+import io.cellgate.transport.protocol.RetainedSnapshotStatus;
+import io.cellgate.transport.protocol.SnapshotKind;
 import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

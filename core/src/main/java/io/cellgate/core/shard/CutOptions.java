@@ -8,7 +8,11 @@ package io.cellgate.core.shard;
  *     cover only the writes in that statement's {@link Footprint}
  */
 public record CutOptions(
-    long minPosition, long maxStalenessNanos, Recency recency, boolean isSingleStatement, CutOwner owner) {
+    long minPosition,
+    long maxStalenessNanos,
+    Recency recency,
+    boolean isSingleStatement,
+    CutOwner owner) {
   /** Which writes, acknowledged before the session's first batch, the cut covers. Weakest first. */
   public enum Recency {
     /** Only those that are older than {@code maxStalenessNanos}. */

@@ -20,8 +20,8 @@ import java.util.stream.IntStream;
 
 /**
  * Retains a fresh cut on one replica in each site. After a site loss two holders are left, so one
- * is still a replica even if the other is elected primary. While a site has no current replica,
- * all current replicas of the others hold it.
+ * is still a replica even if the other is elected primary. While a site has no current replica, all
+ * current replicas of the others hold it.
  */
 public final class SnapshotRetainer {
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
@@ -40,7 +40,9 @@ public final class SnapshotRetainer {
     this.diskBudgetBytes = diskBudgetBytes;
   }
 
-  /** Retains a strong cut at or above {@code minPosition}, trying newer cuts until {@code timeout}. */
+  /**
+   * Retains a strong cut at or above {@code minPosition}, trying newer cuts until {@code timeout}.
+   */
   public DurableCut retainSnapshot(long minPosition, Duration timeout) throws InterruptedException {
     long startNanoTime = System.nanoTime();
     while (true) {
@@ -72,7 +74,8 @@ public final class SnapshotRetainer {
             nodes,
             new Request.RetainSnapshot(
                 new Request.ReadOptions(position, maxStalenessNanos, PIN_WAIT_NANOS),
-                RetentionOptions.createForExport(snapshotId, owner, lease.toNanos(), diskBudgetBytes),
+                RetentionOptions.createForExport(
+                    snapshotId, owner, lease.toNanos(), diskBudgetBytes),
                 true));
     try {
       return new DurableCut(

@@ -244,7 +244,9 @@ final class CommitParticipant {
         () -> call.reply(new Reply.Unavailable(true)));
   }
 
-  /** Appends {@code command}, refuses the ids below its watermark at once, and returns its index. */
+  /**
+   * Appends {@code command}, refuses the ids below its watermark at once, and returns its index.
+   */
   long expireOutcomes(Command.ExpireOutcomes command) {
     appendedWatermark = Math.max(appendedWatermark, command.watermark());
     context.counters().getCounter("node_outcome_horizons_total").increment();

@@ -34,7 +34,8 @@ final class OutcomeCollector {
 
   void collectOutcomes() {
     long closedPosition = context.state().getClosedPosition();
-    if (closedPosition < nextPassPosition || lastEntryIndex > context.state().getApplied().index()) {
+    if (closedPosition < nextPassPosition
+        || lastEntryIndex > context.state().getApplied().index()) {
       return;
     }
     long retentionNanos = context.limits().outcomeRetentionNanos();
@@ -58,7 +59,9 @@ final class OutcomeCollector {
     }
   }
 
-  /** Returns whether all RESOLVEs are confirmed, and adds the others to {@code unconfirmedShards}. */
+  /**
+   * Returns whether all RESOLVEs are confirmed, and adds the others to {@code unconfirmedShards}.
+   */
   private boolean checkResolves(LoggedOutcome outcome, BitSet unconfirmedShards) {
     boolean isConfirmed = true;
     for (int shard : outcome.getPossibleParticipants(shardCount).toArray()) {

@@ -62,8 +62,7 @@ final class RetainedSnapshot {
   /** Returns the cut in {@code checkpoint}, or null if its description is corrupted or unknown. */
   static @Nullable RetainedSnapshot restore(Checkpoint checkpoint, long nanoTime) {
     ByteReader reader = new ByteReader(checkpoint.getDescription());
-    if (reader.getRemaining() <= Integer.BYTES
-        || reader.readInt() != computeChecksum(reader)) {
+    if (reader.getRemaining() <= Integer.BYTES || reader.readInt() != computeChecksum(reader)) {
       return null;
     }
     int version = reader.readByte();
@@ -71,7 +70,7 @@ final class RetainedSnapshot {
       return null;
     }
     return new RetainedSnapshot(
-version == 1 ? RetentionOptions.readVersion1(reader) : RetentionOptions.readFrom(reader),
+        version == 1 ? RetentionOptions.readVersion1(reader) : RetentionOptions.readFrom(reader),
         reader.readLong(),
         reader.readLong(),
         checkpoint,

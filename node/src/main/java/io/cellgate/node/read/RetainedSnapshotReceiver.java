@@ -85,7 +85,9 @@ final class RetainedSnapshotReceiver {
       current.offer = offer;
       current.offerNanoTime = context.loop().nanoTime();
     } else if (!cuts.hasCut(snapshotId)) {
-      if (current != null || cuts.findExceededQuota(offer.terms()) != null || refusalEndNanoTimes.containsKey(snapshotId)) {
+      if (current != null
+          || cuts.findExceededQuota(offer.terms()) != null
+          || refusalEndNanoTimes.containsKey(snapshotId)) {
         call.fail(
             ClusterError.OVERLOADED,
             "Refused: replica "

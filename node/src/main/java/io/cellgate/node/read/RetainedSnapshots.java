@@ -1,8 +1,5 @@
 package io.cellgate.node.read;
 
-import io.cellgate.transport.protocol.RetentionOptions;
-import java.util.Comparator;
-import java.util.ArrayList;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.error.ClusterError;
@@ -18,7 +15,10 @@ import io.cellgate.storage.Write;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.RetainedSnapshotStatus;
+import io.cellgate.transport.protocol.RetentionOptions;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -150,7 +150,9 @@ public sealed interface Command {
     }
   }
 
-  /** Rejects all ids below {@code watermark} from now on, and deletes the outcomes of {@code ids}. */
+  /**
+   * Rejects all ids below {@code watermark} from now on, and deletes the outcomes of {@code ids}.
+   */
   record ExpireOutcomes(long watermark, List<TransactionId> ids) implements Command {
     static final int TAG = 10;
 
@@ -161,8 +163,8 @@ public sealed interface Command {
   }
 
   /**
-   * {@link ExpireOutcomes} of all outcomes below {@code position}. Only the logs of earlier releases
-   * have it, which appended it once no shard had anything in doubt below that position.
+   * {@link ExpireOutcomes} of all outcomes below {@code position}. Only the logs of earlier
+   * releases have it, which appended it once no shard had anything in doubt below that position.
    */
   record Watermark(long position) implements Command {
     static final int TAG = 5;

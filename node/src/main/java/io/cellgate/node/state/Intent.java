@@ -1,11 +1,9 @@
 package io.cellgate.node.state;
 
-import io.cellgate.storage.SortedWrites;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.shard.KeyRange;
+import io.cellgate.storage.SortedWrites;
 import io.cellgate.storage.Write;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;

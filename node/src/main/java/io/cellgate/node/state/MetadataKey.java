@@ -16,7 +16,10 @@ enum MetadataKey {
   OUTCOME('O'),
   PREPARE('P');
 
-  /** The version of these keys and their values. An engine that stores none has version 1. Version 2 appends the participants to the value of an {@link #OUTCOME}. */
+  /**
+   * The version of these keys and their values. An engine that stores none has version 1. Version 2
+   * appends the participants to the value of an {@link #OUTCOME}.
+   */
   static final int FORMAT_VERSION = 2;
 
   private final byte tag;

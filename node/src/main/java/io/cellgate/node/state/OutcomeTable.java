@@ -1,14 +1,13 @@
 package io.cellgate.node.state;
 
-import java.util.Collection;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.KeyValueReader;
 import io.cellgate.storage.Write;
 import io.cellgate.transport.protocol.Reply.Outcome;
-import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.TransactionId;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -97,7 +96,10 @@ public final class OutcomeTable {
   List<Write> expireAllBelow(long position) {
     return expireOutcomes(
         position,
-        getLogged().stream().filter(outcome -> outcome.isBelow(position)).map(LoggedOutcome::id).toList());
+        getLogged().stream()
+            .filter(outcome -> outcome.isBelow(position))
+            .map(LoggedOutcome::id)
+            .toList());
   }
 
   private static byte[] encodePosition(long position) {

@@ -1,6 +1,5 @@
 package io.cellgate.node.state;
 
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.codec.ByteReader;
@@ -21,6 +20,7 @@ import io.cellgate.transport.protocol.TransactionId;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -182,7 +182,9 @@ public final class ShardState {
           proofs.recordResolvedCommit(preparePosition, commitPosition);
         }
         change.metadata().add(new Write(MetadataKey.PREPARE.getKey(id), null));
-        change.metadata().add(outcomes.addLogged(id, commitPosition, transaction.command().participants()));
+        change
+            .metadata()
+            .add(outcomes.addLogged(id, commitPosition, transaction.command().participants()));
         inDoubt.remove(transaction.intent());
       }
       case Command.Fence fence ->

@@ -1,15 +1,15 @@
 package io.cellgate.router.cluster;
 
-import io.cellgate.core.shard.CutOwner;
-import io.cellgate.transport.protocol.SnapshotKind;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.core.shard.CutOwner;
 import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
+import io.cellgate.transport.protocol.SnapshotKind;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;

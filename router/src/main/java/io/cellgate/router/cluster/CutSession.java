@@ -62,7 +62,8 @@ final class CutSession implements ShardSession {
               CutOptions options =
                   new CutOptions(
                       Math.max(requested.minPosition(), cut.position()),
-                      cut.isComplete() ? Cluster.MAX_STALENESS_NANOS : 0, requested.owner());
+                      cut.isComplete() ? Cluster.MAX_STALENESS_NANOS : 0,
+                      requested.owner());
               new CutSession(client, options).retainAllShards(callback);
             });
   }

@@ -1,17 +1,17 @@
 package io.cellgate.router.cluster;
 
-import io.cellgate.core.shard.CutOwner;
-import io.cellgate.transport.protocol.SnapshotKind;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.core.shard.CutOwner;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.RetentionOptions;
+import io.cellgate.transport.protocol.SnapshotKind;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -90,10 +90,7 @@ final class SnapshotLease {
             shard,
             target,
             excludedMask,
-            options ->
-                new Request.RetainSnapshot(
-                    options,
-                    terms, false),
+            options -> new Request.RetainSnapshot(options, terms, false),
             (reply, replicaIndex) -> {
               recordHolder(shard, reply, replicaIndex);
               listener.onReply(reply, replicaIndex);

@@ -95,7 +95,6 @@ final class ShardHealth {
     return resolvedPosition;
   }
 
-
   /**
    * Returns whether the closed position has stopped for lack of a primary. That lasts until it
    * advances again. Any thread may call it.

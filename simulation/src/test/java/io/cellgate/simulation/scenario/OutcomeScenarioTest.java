@@ -1,11 +1,11 @@
 package io.cellgate.simulation.scenario;
 
-import io.cellgate.simulation.cluster.Liveness;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.simulation.cluster.Liveness;
 import io.cellgate.simulation.cluster.Member;
 import io.cellgate.simulation.cluster.SimulatedCluster;
 import io.cellgate.simulation.cluster.SimulatedNode;

@@ -75,7 +75,8 @@ class RetainedSnapshotScenarioTest extends Scenario {
         replica,
         new Request.RetainSnapshot(
             new Request.ReadOptions(position, Cluster.MAX_STALENESS_NANOS, SECONDS.toNanos(1)),
-            RetentionOptions.createForExport(SNAPSHOT_ID, "test", MILLISECONDS.toNanos(LEASE_MILLIS), 1),
+            RetentionOptions.createForExport(
+                SNAPSHOT_ID, "test", MILLISECONDS.toNanos(LEASE_MILLIS), 1),
             true));
   }
 

@@ -75,27 +75,28 @@ abstract class Scenario {
   static ClusterConfig createConfig(int shardCount, int maxEntryBytes, int messageBytes) {
     ReplicationOptions log = DEFAULT_CONFIG.replication();
     NodeLimits limits = DEFAULT_CONFIG.nodeLimits();
-    return ClusterConfig.createDefault(shardCount).withLimits(
-        new ReplicationOptions(
-            log.idleIntervalNanos(),
-            log.failbackDelayNanos(),
-            1 << 10,
-            0,
-            log.cachedBytes(),
-            messageBytes,
-            log.catchUpBytesPerSecond()),
-        new NodeLimits(
-            limits.historyNanos(),
-            limits.maxPinnedHistoryNanos(),
-            limits.historyBytes(),
-            limits.maxTransactionBytes(),
-            maxEntryBytes,
-            limits.maxWaitingReads(),
-            limits.maxRetainedSnapshots(),
-            SECONDS.toNanos(2),
-            limits.inDoubtTimeoutNanos(),
-            SECONDS.toNanos(1),
-            1));
+    return ClusterConfig.createDefault(shardCount)
+        .withLimits(
+            new ReplicationOptions(
+                log.idleIntervalNanos(),
+                log.failbackDelayNanos(),
+                1 << 10,
+                0,
+                log.cachedBytes(),
+                messageBytes,
+                log.catchUpBytesPerSecond()),
+            new NodeLimits(
+                limits.historyNanos(),
+                limits.maxPinnedHistoryNanos(),
+                limits.historyBytes(),
+                limits.maxTransactionBytes(),
+                maxEntryBytes,
+                limits.maxWaitingReads(),
+                limits.maxRetainedSnapshots(),
+                SECONDS.toNanos(2),
+                limits.inDoubtTimeoutNanos(),
+                SECONDS.toNanos(1),
+                1));
   }
 
   @BeforeEach

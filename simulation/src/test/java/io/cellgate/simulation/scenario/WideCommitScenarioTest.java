@@ -1,10 +1,10 @@
 package io.cellgate.simulation.scenario;
 
-import io.cellgate.simulation.cluster.Liveness;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.simulation.cluster.ClusterConfig;
+import io.cellgate.simulation.cluster.Liveness;
 import io.cellgate.simulation.fault.CommitStep;
 import io.cellgate.simulation.runtime.SimulatedProcess;
 import io.cellgate.simulation.workload.Row;

@@ -18,7 +18,12 @@ public record RetainedSnapshotStatus(
     long remainingLeaseNanos,
     long retainedBytes) {
   void writeTo(ByteWriter writer) {
-    writer.writeLong(id).writeLong(position).writeEnum(kind).writeString(owner).writeBoolean(durable);
+    writer
+        .writeLong(id)
+        .writeLong(position)
+        .writeEnum(kind)
+        .writeString(owner)
+        .writeBoolean(durable);
     writer.writeVarLong(remainingLeaseNanos).writeVarLong(retainedBytes);
   }
 
