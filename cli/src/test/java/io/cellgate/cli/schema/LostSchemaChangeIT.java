@@ -67,14 +67,14 @@ class LostSchemaChangeIT {
     }
   }
 
-  /** Before the repair, shard 0 refuses the query; until the rebuild, the plan has no index. */
+  /** Before the repair, shard 0 refuses the query; until the rebuild, the index is unknown. */
   private static boolean readsIndex(Connection connection) {
     String query = "SELECT id FROM t FORCE INDEX (by_code) WHERE code = 1";
     try {
       assertThat(queryRows(connection, query)).hasSize(20);
       return queryRows(connection, "EXPLAIN " + query, "index").contains("by_code");
     } catch (SQLException e) {
-      assertThat(e.getErrorCode()).as(e.getMessage()).isIn(1412, 9001, 9003);
+      assertThat(e.getErrorCode()).as(e.getMessage()).isIn(1176, 1412, 9001, 9003);
       return false;
     }
   }

@@ -33,6 +33,7 @@ final class CatalogRefresher {
   void start() {
     loop.execute(() -> {
       cluster.addDataLossListener(() -> {
+        catalogs.recordDataLoss();
         isRepairNeeded = true;
         repairCatalog();
       });

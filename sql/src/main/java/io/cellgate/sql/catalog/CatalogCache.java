@@ -14,6 +14,7 @@ import io.cellgate.core.shard.CutOptions;
 import io.cellgate.core.shard.ShardSession;
 import io.cellgate.core.shard.TransactionOptions;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -32,6 +33,16 @@ public final class CatalogCache {
   private static final CutOptions SITE_CUT = new CutOptions(0, Cluster.MAX_STALENESS_NANOS);
 
   private final AtomicReference<Catalog> catalog = new AtomicReference<>(Catalog.createInitial());
+  private final AtomicInteger dataLossCount = new AtomicInteger();
+
+  /** Notes that a forced recovery may have discarded committed writes. */
+  public void recordDataLoss() {
+    dataLossCount.incrementAndGet();
+  }
+
+  int getDataLossCount() {
+    return dataLossCount.get();
+  }
 
   public Catalog getCatalog() {
     return requireNonNull(catalog.get());

@@ -159,13 +159,22 @@ public final class DdlExecutor {
 
   private void completeIndexes(
       DdlOperation operation, IndexBuild build, long position, Callback<Long> callback) {
+    int dataLossCount = cache.getDataLossCount();
+    Function<CatalogEditor, IndexBuild> markReadable =
+        editor -> {
+          if (cache.getDataLossCount() != dataLossCount) {
+            throw ClusterError.INTERRUPTED.toException(
+                "A forced recovery may have discarded entries of the new index; repeat the statement");
+          }
+          return editor.completeBuild(build);
+        };
     Consumer<Long> complete =
         backfillPosition ->
             changeCatalog(
                 operation,
                 TRANSIENT_ERRORS,
                 backfillPosition,
-                editor -> editor.completeBuild(build),
+                markReadable,
                 Callback.of(commit -> callback.onSuccess(commit.position()), callback::onFailure));
     new IndexBackfill(operation, build, position, Callback.of(complete, callback::onFailure))
         .start();

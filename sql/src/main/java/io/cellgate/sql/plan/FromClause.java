@@ -237,7 +237,7 @@ final class FromClause {
 
   private static IndexDefinition getIndex(TableDefinition table, String name) {
     return table.indexes().stream()
-        .filter(index -> index.name().equalsIgnoreCase(name))
+        .filter(index -> index.readable() && index.name().equalsIgnoreCase(name))
         .findFirst()
         .orElseThrow(() ->
             SqlError.UNKNOWN_INDEX.toException(

@@ -203,6 +203,26 @@ class IndexBuildTest {
   }
 
   @Test
+  void refusesHintThatNamesUnfinishedIndex() {
+    startDdl("CREATE INDEX i ON t (code)");
+    database.loop.runUntil(() -> !getIndexStates().isEmpty());
+
+    assertThatThrownBy(() -> database.run("SELECT id FROM t FORCE INDEX (i)"))
+        .hasMessage("Key 'i' doesn't exist in table 't'");
+  }
+
+  @Test
+  void dropsIndexAfterForcedRecovery() {
+    startDdl("CREATE INDEX i ON t (code)");
+    database.loop.runUntil(() -> !getIndexStates().isEmpty());
+    database.catalogCache.recordDataLoss();
+    finishDdl();
+
+    assertThat(outcome.exceptionNow()).hasMessageContaining("forced recovery");
+    assertThat(getIndexStates()).isEmpty();
+  }
+
+  @Test
   void dropsIndexAfterCancellation() {
     Cancellable statement = startDdl("CREATE INDEX i ON t (code)");
     database.loop.runUntil(() -> !getIndexStates().isEmpty());
