@@ -72,6 +72,7 @@ public record RepeatedExports(ClusterConfig config) implements Recording.Activit
             new Operation(
                 Operation.Kind.EXPORT,
                 config.getRouters().getFirst().site(),
+                "",
                 startNanos,
                 recording.getElapsedNanos(),
                 Cluster.MAX_STALENESS_NANOS,

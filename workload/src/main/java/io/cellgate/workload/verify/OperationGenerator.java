@@ -51,7 +51,15 @@ final class OperationGenerator {
     }
   }
 
-  private void runWrite(Operation.Kind kind) throws InterruptedException {
+  /** Reads, without a token, the group that another connection has just written. */
+  void readGroup(long groupId) throws InterruptedException {
+    Operation.Kind kind =
+        drawChance(70) ? Operation.Kind.REPLICA_READ : Operation.Kind.REPLICA_TRANSACTION;
+    session.runOperation(kind, () -> runReads(kind, groupId));
+  }
+
+  /** Returns the id of the group that it tried to write. */
+  long runWrite(Operation.Kind kind) throws InterruptedException {
     KeySpace.Group group = keySpace.drawActiveGroup(random);
     boolean succeeded =
         session.runOperation(
@@ -65,17 +73,19 @@ final class OperationGenerator {
       session.runOperation(
           Operation.Kind.REPLICA_READ, () -> runReads(Operation.Kind.REPLICA_READ, group.getId()));
     }
+    return group.getId();
   }
 
   private void runRead(Operation.Kind kind) throws InterruptedException {
-    Handoff handoff = drawChance(kind.isOnPrimaries() ? 60 : 20) ? latestHandoff.get() : null;
+    boolean isCurrent = kind.isOnPrimaries() || kind.isStrong();
+    Handoff handoff = drawChance(isCurrent ? 60 : 20) ? latestHandoff.get() : null;
     long groupId = handoff == null ? keySpace.drawGroupToRead(random) : handoff.groupId();
     boolean succeeded =
         session.runOperation(
             kind,
             () -> {
-              // A primary read must see the newest write without being given its token.
-              if (handoff != null && !kind.isOnPrimaries()) {
+              // A current read must see the newest write without being given its token.
+              if (handoff != null && !isCurrent) {
                 if (kind == Operation.Kind.REPLICA_READ && drawChance(50)) {
                   session.setTokenHint(handoff.token());
                 } else {
@@ -92,7 +102,7 @@ final class OperationGenerator {
   private boolean runReads(Operation.Kind kind, long groupId)
       throws SQLException, InterruptedException {
     if (kind == Operation.Kind.REPLICA_READ
-        || (kind == Operation.Kind.PRIMARY_READ && drawChance(60))) {
+        || ((kind == Operation.Kind.PRIMARY_READ || kind == Operation.Kind.STRONG_READ) && drawChance(60))) {
       session.read(drawQuery(groupId));
       return true;
     }

@@ -27,6 +27,7 @@ final class RecordingSession implements AutoCloseable {
   static final Duration DEFAULT_STALENESS = Duration.ofSeconds(5);
 
   private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(15);
+  private static final String DEFAULT_READ_MODE = "replica";
   private static final int LOCK_WAIT_SECONDS = 5;
 
   /** The statements of one operation. Returns false if it rolled back. */
@@ -43,7 +44,7 @@ final class RecordingSession implements AutoCloseable {
   private final int homeRouterIndex;
   private int routerIndex;
   private @Nullable Connection connection;
-  private boolean isPrimaryMode;
+  private String readMode = DEFAULT_READ_MODE;
 
   /** The last operation that is known to have raised this connection's token, or -1. */
   private int previousIndex = -1;
@@ -197,7 +198,7 @@ final class RecordingSession implements AutoCloseable {
   public void close() {
     ConnectionFactory.closeQuietly(connection);
     connection = null;
-    isPrimaryMode = false;
+    readMode = DEFAULT_READ_MODE;
     previousIndex = -1;
   }
 
@@ -230,6 +231,7 @@ final class RecordingSession implements AutoCloseable {
             new Operation(
                 kind,
                 target.routers().get(routerIndex).site(),
+                target.routers().get(routerIndex).toString(),
                 startNanos,
                 recording.getElapsedNanos(),
                 maxStaleness.toNanos(),
@@ -253,9 +255,13 @@ final class RecordingSession implements AutoCloseable {
           "SET innodb_lock_wait_timeout = %s, max_staleness = '%sms'"
               .formatted(LOCK_WAIT_SECONDS, maxStaleness.toMillis()));
     }
-    if (!kind.isWrite() && kind.isOnPrimaries() != isPrimaryMode) {
-      execute("SET read_mode = " + (kind.isOnPrimaries() ? "'primary'" : "'replica'"));
-      isPrimaryMode = kind.isOnPrimaries();
+    String mode =
+        kind.isOnPrimaries()
+            ? "primary"
+            : kind == Operation.Kind.STRONG_READ ? "strong" : DEFAULT_READ_MODE;
+    if (!kind.isWrite() && !mode.equals(readMode)) {
+      execute("SET read_mode = " + Statements.quoteString(mode));
+      readMode = mode;
     }
   }
 

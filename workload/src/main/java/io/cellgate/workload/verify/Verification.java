@@ -7,6 +7,7 @@ import static io.cellgate.workload.verify.history.Operation.Kind.LONG_SNAPSHOT;
 import static io.cellgate.workload.verify.history.Operation.Kind.PRIMARY_READ;
 import static io.cellgate.workload.verify.history.Operation.Kind.REPLICA_READ;
 import static io.cellgate.workload.verify.history.Operation.Kind.REPLICA_TRANSACTION;
+import static io.cellgate.workload.verify.history.Operation.Kind.STRONG_READ;
 import static io.cellgate.workload.verify.history.Operation.Kind.WRITE_TRANSACTION;
 
 import io.cellgate.workload.bench.ArrivalSchedule;
@@ -27,6 +28,8 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.random.RandomGenerator;
@@ -56,6 +59,26 @@ public final class Verification {
         throw new IllegalArgumentException("the duration must be positive");
       }
     }
+  }
+
+  /** One connection and the generator of its operations. One thread uses it at a time. */
+  private record Client(
+      RecordingSession session, OperationGenerator generator, RandomGenerator random) {
+    /** Returns false, and records the operation as unsent, if it is too late to start it. */
+    boolean prepareOperation(Recording recording, Operation.Kind kind, long intendedNanos) {
+      if (random.nextInt(10) == 0) {
+        session.returnToHomeRouter();
+      }
+      if (recording.getElapsedNanos() - intendedNanos > MAX_START_DELAY.toNanos()) {
+        session.recordUnsentOperation(kind, intendedNanos);
+        return false;
+      }
+      return true;
+    }
+  }
+
+  private interface ArrivalHandler {
+    void onArrival(long intendedNanos) throws InterruptedException;
   }
 
   private final Target target;
@@ -121,7 +144,9 @@ public final class Verification {
     List<Tasks.Task> clients = new ArrayList<>();
     clients.addAll(
         createPool(
-            recording, routerIndex, 0.65 * rate, 0.5, List.of(REPLICA_READ, REPLICA_TRANSACTION)));
+            recording, routerIndex, 0.45 * rate, 0.5, List.of(REPLICA_READ, REPLICA_TRANSACTION)));
+    clients.addAll(createPool(recording, routerIndex, 0.1 * rate, 2, List.of(STRONG_READ)));
+    clients.addAll(createSharedPool(recording, routerIndex, 0.05 * rate));
     clients.addAll(
         createPool(
             recording,
@@ -144,42 +169,92 @@ public final class Verification {
     ArrivalSchedule schedule = new ArrivalSchedule(() -> rate, 0);
     List<Tasks.Task> clients = new ArrayList<>();
     for (int i = 0; i < 4 + rate * busySeconds; i++) {
-      RecordingSession session =
-          new RecordingSession(
-              target,
+      Client client =
+          createClient(
               recording,
               routerIndex,
               i % 10 == 9 ? TIGHT_STALENESS : RecordingSession.DEFAULT_STALENESS);
-      RandomGenerator random = seeds.split();
-      clients.add(() -> runClient(recording, session, schedule, kinds, random));
+      clients.add(() -> runClient(recording, client, schedule, kinds));
     }
     return clients;
   }
 
-  private void runClient(
-      Recording recording,
-      RecordingSession session,
-      ArrivalSchedule schedule,
-      List<Operation.Kind> kinds,
-      RandomGenerator random)
+  /**
+   * Each arrival writes on one connection of a pool, returns it, and reads that group on the
+   * connection that has been idle longest, as an application does.
+   */
+  private List<Tasks.Task> createSharedPool(Recording recording, int routerIndex, double rate) {
+    ArrivalSchedule schedule = new ArrivalSchedule(() -> rate, 0);
+    Queue<Client> pool = new ConcurrentLinkedQueue<>();
+    List<Tasks.Task> tasks = new ArrayList<>();
+    for (int i = 0; i < 4 + 2 * rate; i++) {
+      pool.add(createClient(recording, routerIndex, RecordingSession.DEFAULT_STALENESS));
+      RandomGenerator random = seeds.split();
+      tasks.add(() -> {
+        try {
+          forEachArrival(
+              recording, schedule, random, intendedNanos -> writeThenRead(recording, pool, intendedNanos));
+        } finally {
+          pool.remove().session().close();
+        }
+      });
+    }
+    return tasks;
+  }
+
+  private static void writeThenRead(
+      Recording recording, Queue<Client> pool, long intendedNanos)
       throws InterruptedException {
-    OperationGenerator generator =
-        new OperationGenerator(session, table, keySpace, latestHandoff, random);
-    try (session) {
-      for (long intendedNanos = schedule.claimArrivalNanos(random);
-          intendedNanos < recording.durationNanos();
-          intendedNanos = schedule.claimArrivalNanos(random)) {
-        recording.clock().sleepUntil(intendedNanos);
-        if (random.nextInt(10) == 0) {
-          session.returnToHomeRouter();
-        }
-        Operation.Kind kind = kinds.get(random.nextInt(kinds.size()));
-        if (recording.getElapsedNanos() - intendedNanos > MAX_START_DELAY.toNanos()) {
-          session.recordUnsentOperation(kind, intendedNanos);
-        } else {
-          generator.runOperation(kind);
-        }
+    long groupId;
+    Client writer = pool.remove();
+    try {
+      if (!writer.prepareOperation(recording, AUTOCOMMIT_WRITE, intendedNanos)) {
+        return;
       }
+      groupId = writer.generator().runWrite(AUTOCOMMIT_WRITE);
+    } finally {
+      pool.add(writer);
+    }
+    Client reader = pool.remove();
+    try {
+      reader.generator().readGroup(groupId);
+    } finally {
+      pool.add(reader);
+    }
+  }
+
+  private Client createClient(Recording recording, int routerIndex, Duration maxStaleness) {
+    RecordingSession session = new RecordingSession(target, recording, routerIndex, maxStaleness);
+    RandomGenerator random = seeds.split();
+    return new Client(
+        session, new OperationGenerator(session, table, keySpace, latestHandoff, random), random);
+  }
+
+  private static void runClient(
+      Recording recording, Client client, ArrivalSchedule schedule, List<Operation.Kind> kinds)
+      throws InterruptedException {
+    try (RecordingSession _ = client.session()) {
+      forEachArrival(
+          recording,
+          schedule,
+          client.random(),
+          intendedNanos -> {
+            Operation.Kind kind = kinds.get(client.random().nextInt(kinds.size()));
+            if (client.prepareOperation(recording, kind, intendedNanos)) {
+              client.generator().runOperation(kind);
+            }
+          });
+    }
+  }
+
+  private static void forEachArrival(
+      Recording recording, ArrivalSchedule schedule, RandomGenerator random, ArrivalHandler handler)
+      throws InterruptedException {
+    for (long intendedNanos = schedule.claimArrivalNanos(random);
+        intendedNanos < recording.durationNanos();
+        intendedNanos = schedule.claimArrivalNanos(random)) {
+      recording.clock().sleepUntil(intendedNanos);
+      handler.onArrival(intendedNanos);
     }
   }
 

@@ -41,7 +41,7 @@ public final class HistoryChecker {
   }
 
   private Verdict runChecks(Availability.Limits limits) {
-    ReadChecker readChecker = new ReadChecker(operations, orders, violations);
+    ReadChecker readChecker = new ReadChecker(history, orders, violations);
     for (int index = 0; index < operations.size(); index++) {
       checkErrors(index);
       checkFinalEffect(index);

@@ -1,5 +1,6 @@
 package io.cellgate.workload.verify.check;
 
+import io.cellgate.workload.verify.history.History;
 import io.cellgate.workload.verify.history.Operation;
 import io.cellgate.workload.verify.history.Step;
 import java.util.Collection;
@@ -14,12 +15,14 @@ final class ReadChecker {
 
   private final List<Operation> operations;
   private final List<List<Step.Row>> appendsByOperation;
+  private final RouterWrites routerWrites;
   private final VersionOrders orders;
   private final Violations violations;
   private long maxStalenessNanos;
 
-  ReadChecker(List<Operation> operations, VersionOrders orders, Violations violations) {
-    this.operations = operations;
+  ReadChecker(History history, VersionOrders orders, Violations violations) {
+    this.operations = history.operations();
+    this.routerWrites = new RouterWrites(history);
     this.appendsByOperation =
         operations.stream().map(operation -> operation.listRows(Step.Type.APPEND)).toList();
     this.orders = orders;
@@ -93,11 +96,20 @@ final class ReadChecker {
     }
     Operation reader = operations.get(index);
     boolean isOnPrimaries = reader.kind().isOnPrimaries();
+    long missedNanos = operations.get(missedIndex).endNanos();
+    if (reader.kind().isStrong() && missedNanos < reader.startNanos()) {
+      violations.addViolation(
+          Anomaly.STALE_STRONG_READ, version + " misses an earlier write", index, missedIndex);
+      return;
+    }
+    if (!isOnPrimaries && missedNanos < reader.startNanos()) {
+      checkRouterWrites(index, version, order);
+    }
     long referenceNanos =
         isOnPrimaries || reader.kind() == Operation.Kind.LONG_SNAPSHOT
             ? reader.startNanos()
             : step.startNanos();
-    long stalenessNanos = referenceNanos - operations.get(missedIndex).endNanos();
+    long stalenessNanos = referenceNanos - missedNanos;
     long boundNanos = isOnPrimaries ? 0 : reader.maxStalenessNanos();
     if (!isOnPrimaries) {
       maxStalenessNanos = Math.max(maxStalenessNanos, stalenessNanos);
@@ -107,6 +119,18 @@ final class ReadChecker {
           isOnPrimaries ? Anomaly.STALE_PRIMARY_READ : Anomaly.STALE_REPLICA_READ,
           "%s misses a write acknowledged %s ms earlier; the bound is %s ms"
               .formatted(version, stalenessNanos / 1_000_000, boundNanos / 1_000_000),
+          index,
+          missedIndex);
+    }
+  }
+
+  private void checkRouterWrites(int index, Step.Row version, VersionOrder order) {
+    int missedIndex =
+        routerWrites.findMissedWriter(operations.get(index), order, version.countElements());
+    if (missedIndex >= 0) {
+      violations.addViolation(
+          Anomaly.MISSED_ROUTER_WRITE,
+          version + " misses an earlier write of its router",
           index,
           missedIndex);
     }

@@ -7,6 +7,7 @@ import java.util.List;
  * operations before it in the history.
  *
  * @param site the site of the router that was asked
+ * @param router the address of that router, or empty if it used none
  * @param startNanos before its first statement was sent; for one never sent, its intended start
  * @param endNanos after its last response arrived
  * @param maxStalenessNanos the connection's {@code max_staleness}
@@ -16,6 +17,7 @@ import java.util.List;
 public record Operation(
     Kind kind,
     String site,
+    String router,
     long startNanos,
     long endNanos,
     long maxStalenessNanos,
@@ -27,7 +29,8 @@ public record Operation(
   public enum Kind {
     REPLICA_READ,
     REPLICA_TRANSACTION,
-    /** Must be fresh at its start only. */
+    /** A statement or read-only transaction with {@code read_mode = 'strong'}. */
+    STRONG_READ,
     LONG_SNAPSHOT,
     PRIMARY_READ,
     AUTOCOMMIT_WRITE,
@@ -43,6 +46,11 @@ public record Operation(
 
     public boolean isWrite() {
       return this == AUTOCOMMIT_WRITE || this == WRITE_TRANSACTION;
+    }
+
+    /** Returns whether it must see every write that was acknowledged before it began. */
+    public boolean isStrong() {
+      return this == STRONG_READ || this == LONG_SNAPSHOT;
     }
 
     public boolean isOnPrimaries() {

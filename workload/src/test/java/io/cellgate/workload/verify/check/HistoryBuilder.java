@@ -28,6 +28,7 @@ final class HistoryBuilder {
     private final List<Step> steps = new ArrayList<>();
     private final List<Integer> tokenSources = new ArrayList<>();
     private String site = "a";
+    private String router = "";
     private long maxStalenessMillis = 5000;
 
     private OperationBuilder(Kind kind) {
@@ -52,6 +53,11 @@ final class HistoryBuilder {
       return this;
     }
 
+    OperationBuilder withRouter(String newRouter) {
+      router = newRouter;
+      return this;
+    }
+
     OperationBuilder withSite(String newSite) {
       site = newSite;
       return this;
@@ -72,6 +78,7 @@ final class HistoryBuilder {
           new Operation(
               kind,
               site,
+              router,
               startNanos,
               advanceClock(1),
               MILLISECONDS.toNanos(maxStalenessMillis),

@@ -11,11 +11,13 @@ import static io.cellgate.workload.verify.check.Anomaly.ISOLATED_WRITE;
 import static io.cellgate.workload.verify.check.Anomaly.LOST_WRITE;
 import static io.cellgate.workload.verify.check.Anomaly.LOW_AVAILABILITY;
 import static io.cellgate.workload.verify.check.Anomaly.MISSED_OWN_WRITE;
+import static io.cellgate.workload.verify.check.Anomaly.MISSED_ROUTER_WRITE;
 import static io.cellgate.workload.verify.check.Anomaly.NON_REPEATABLE_READ;
 import static io.cellgate.workload.verify.check.Anomaly.OLDER_THAN_TOKEN;
 import static io.cellgate.workload.verify.check.Anomaly.PARTIAL_COMMIT;
 import static io.cellgate.workload.verify.check.Anomaly.STALE_PRIMARY_READ;
 import static io.cellgate.workload.verify.check.Anomaly.STALE_REPLICA_READ;
+import static io.cellgate.workload.verify.check.Anomaly.STALE_STRONG_READ;
 import static io.cellgate.workload.verify.check.Anomaly.UNDOCUMENTED_ERROR;
 import static io.cellgate.workload.verify.check.HistoryBuilder.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -119,18 +121,18 @@ class HistoryCheckerTest {
 
   @Test
   void boundsTheStalenessOfEachStatementButOnlyTheStartOfALongSnapshot() {
+    OperationBuilder snapshot = history.begin(Kind.LONG_SNAPSHOT);
     history.beginWrite().append(X, 1).commit();
     history.beginFinalRead().read(X, 1).commit();
     history.advanceClock(4900);
     history.beginRead().read(X).commit();
-    OperationBuilder snapshot = history.begin(Kind.LONG_SNAPSHOT);
     OperationBuilder transaction = history.beginRead().read(Y);
     history.advanceClock(100);
     snapshot.read(X).commit();
     assertAnomalies();
     transaction.read(X).commit();
     history.begin(Kind.LONG_SNAPSHOT).read(X).commit();
-    assertThat(history.check().violations().getCounts()).containsEntry(STALE_REPLICA_READ, 2);
+    assertThat(history.check().violations().getCounts()).containsEntry(STALE_REPLICA_READ, 1).containsEntry(STALE_STRONG_READ, 1);
   }
 
   @Test
@@ -141,6 +143,30 @@ class HistoryCheckerTest {
     history.beginRead().withMaxStaleness(500).read(X).commit();
     history.beginFinalRead().read(X, 1, 2).commit();
     assertAnomalies(STALE_REPLICA_READ);
+  }
+
+  @Test
+  void findsStrongReadThatMissesAnEarlierWrite() {
+    OperationBuilder concurrentReader = history.begin(Kind.STRONG_READ);
+    history.beginWrite().append(X, 1).commit();
+    concurrentReader.read(X).commit();
+    history.beginFinalRead().read(X, 1).commit();
+    assertAnomalies();
+    history.begin(Kind.STRONG_READ).read(X).commit();
+    assertAnomalies(STALE_STRONG_READ);
+  }
+
+  @Test
+  void findsReadThatMissesAWriteOfItsRouterOutsideAFailover() {
+    history.addFault(history.advanceClock(1), List.of(), null);
+    history.beginWrite().withRouter("first").append(X, 1).commit();
+    history.beginRead().withRouter("first").read(X).commit();
+    history.advanceClock(3500);
+    history.beginRead().withRouter("second").read(X).commit();
+    history.beginFinalRead().read(X, 1).commit();
+    assertAnomalies();
+    history.beginRead().withRouter("first").read(X).commit();
+    assertAnomalies(MISSED_ROUTER_WRITE);
   }
 
   @Test
