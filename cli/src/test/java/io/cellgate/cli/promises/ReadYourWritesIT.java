@@ -23,8 +23,7 @@ class ReadYourWritesIT {
   private static final List<String> QUERIES =
       List.of(
           "SELECT id FROM items WHERE id IN (%1$d, -%1$d)",
-          "SELECT id FROM items WHERE tag = %1$d",
-          "SELECT id FROM items WHERE ABS(id) = %1$d");
+          "SELECT id FROM items WHERE tag = %1$d", "SELECT id FROM items WHERE ABS(id) = %1$d");
 
   private final TestCluster cluster = TestCluster.getShared();
   private String database;
@@ -43,6 +42,9 @@ class ReadYourWritesIT {
       throws SQLException {
     try (HikariDataSource pool = new HikariDataSource()) {
       pool.setJdbcUrl(cluster.getJdbcUrl(driver, "b", database));
+      if (driver == TestCluster.Driver.MARIADB) {
+        pool.addDataSourceProperty("sslMode", "disable");
+      }
       pool.setUsername("root");
       pool.setPassword(cluster.getPassword());
       pool.setMaximumPoolSize(2);

@@ -102,7 +102,8 @@ final class OperationGenerator {
   private boolean runReads(Operation.Kind kind, long groupId)
       throws SQLException, InterruptedException {
     if (kind == Operation.Kind.REPLICA_READ
-        || ((kind == Operation.Kind.PRIMARY_READ || kind == Operation.Kind.STRONG_READ) && drawChance(60))) {
+        || ((kind == Operation.Kind.PRIMARY_READ || kind == Operation.Kind.STRONG_READ)
+            && drawChance(60))) {
       session.read(drawQuery(groupId));
       return true;
     }

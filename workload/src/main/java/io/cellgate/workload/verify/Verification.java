@@ -27,8 +27,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.Queue;
+import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
@@ -193,7 +193,10 @@ public final class Verification {
       tasks.add(() -> {
         try {
           forEachArrival(
-              recording, schedule, random, intendedNanos -> writeThenRead(recording, pool, intendedNanos));
+              recording,
+              schedule,
+              random,
+              intendedNanos -> writeThenRead(recording, pool, intendedNanos));
         } finally {
           pool.remove().session().close();
         }
@@ -202,8 +205,7 @@ public final class Verification {
     return tasks;
   }
 
-  private static void writeThenRead(
-      Recording recording, Queue<Client> pool, long intendedNanos)
+  private static void writeThenRead(Recording recording, Queue<Client> pool, long intendedNanos)
       throws InterruptedException {
     long groupId;
     Client writer = pool.remove();

@@ -132,7 +132,9 @@ class HistoryCheckerTest {
     assertAnomalies();
     transaction.read(X).commit();
     history.begin(Kind.LONG_SNAPSHOT).read(X).commit();
-    assertThat(history.check().violations().getCounts()).containsEntry(STALE_REPLICA_READ, 1).containsEntry(STALE_STRONG_READ, 1);
+    assertThat(history.check().violations().getCounts())
+        .containsEntry(STALE_REPLICA_READ, 1)
+        .containsEntry(STALE_STRONG_READ, 1);
   }
 
   @Test
