@@ -17,8 +17,8 @@ public record Locking(LockMode mode, WaitPolicy waitPolicy) {
     SKIP_LOCKED
   }
 
-  /** Returns the locking for the index entries that lead to rows with this locking. */
-  public Locking getIndexLocking() {
+  /** Returns the locking for absent keys, and for the index entries of rows with this locking. */
+  public Locking toGapLocking() {
     return new Locking(LockMode.GAP, waitPolicy);
   }
 

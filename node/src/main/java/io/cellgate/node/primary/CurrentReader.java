@@ -96,7 +96,7 @@ final class CurrentReader implements LockingReader {
     if (!locksRanges || (value != null && mode == LockMode.GAP)) {
       coverVersion(key);
     } else if (value == null) {
-      coverRange(KeyRange.ofKey(key), mode);
+      coverRange(KeyRange.ofKey(key), locking.toGapLocking());
     } else {
       lockKey(new LockRequest(key, mode));
     }
@@ -203,14 +203,18 @@ final class CurrentReader implements LockingReader {
     return locks.findExclusiveKey(range, descending, transaction.owner);
   }
 
-  /** Records that {@code range} was read, and that nothing in it blocks {@code mode}. */
-  void coverRange(KeyRange range, LockMode mode) {
+  /** Records that {@code range} was read, and that nothing in it blocks {@code locking}. */
+  void coverRange(KeyRange range, Locking locking) {
+    if (!locksRanges && locking.waitPolicy() == WaitPolicy.SKIP_LOCKED) {
+      // It may miss any row that it does not lock, so it need not wait for their writes to commit.
+      return;
+    }
     commits.getUnapplied().findNewestDecided(range, false).forEach(this::coverUnapplied);
     for (VersionChain chain : versions.findChainsAbove(range, transaction.snapshot)) {
       requireSnapshot(chain.getNewest().commitPosition());
     }
     if (locksRanges) {
-      locks.grant(new RangeLock(range, mode), transaction.owner);
+      locks.grant(new RangeLock(range, locking.mode()), transaction.owner);
     }
   }
 

@@ -103,7 +103,7 @@ final class LockingCursor extends ForwardingCursor {
   private void coverCheckedRange() {
     KeyRange range = createRange(coveredBound, checkedBound);
     if (!range.isEmpty()) {
-      reader.coverRange(range, locking.mode());
+      reader.coverRange(range, locking);
     }
     coveredBound = checkedBound;
   }

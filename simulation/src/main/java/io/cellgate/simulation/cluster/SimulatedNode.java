@@ -13,7 +13,7 @@ import io.cellgate.simulation.runtime.Machine;
 import io.cellgate.simulation.runtime.SimulatedDisk;
 import io.cellgate.simulation.runtime.SimulatedEngineFiles;
 import io.cellgate.simulation.runtime.SimulatedProcess;
-import io.cellgate.simulation.workload.ListProgram;
+import io.cellgate.simulation.workload.CounterProgram;
 import io.cellgate.transport.Network;
 import java.io.UncheckedIOException;
 import java.util.SplittableRandom;
@@ -135,7 +135,7 @@ public final class SimulatedNode extends Member {
                 cluster.getPrimaryCheck(spec.shard()),
                 (position, command) ->
                     cluster.getDurabilityCheck().recordFragmented(spec.shard(), position, command)),
-            _ -> new ListProgram(),
+            CounterProgram::decodeProgram,
             cluster.getConfig().nodeLimits(),
             cluster.getCounters());
     program = new Program(process, node);

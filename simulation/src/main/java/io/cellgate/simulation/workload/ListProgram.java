@@ -14,9 +14,10 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The only program of the simulation. Every row is a list of the writes that it received, so one
- * read reveals a row's whole history. A row is stored under one of two adjacent keys, and an
- * odd-numbered row changes between them at each write, which makes a delete and an insert.
+ * The program of the simulation's recorded sessions. Every row is a list of the writes that it
+ * received, so one read reveals a row's whole history. A row is stored under one of two adjacent
+ * keys, and an odd-numbered row changes between them at each write, which makes a delete and an
+ * insert.
  *
  * <p>The output is a sequence of (operation index, row key, value).
  */

@@ -144,6 +144,8 @@ final class SessionRun {
     if (!plan.mode().isTransaction()) {
       run.splitKeyList();
       beginReplicaStatement(statement);
+    } else {
+      getTransaction().beginStatement(statement.getTransactionFootprint());
     }
     int savepoint = plan.mode().isTransaction() ? getTransaction().createSavepoint() : 0;
     if (plan.mode() == Mode.DIRECT_AUTOCOMMIT && statementIndex == plan.statements().size()) {

@@ -46,6 +46,15 @@ public record Statement(
     return readsOnlyKeys ? Footprint.KEY_READ : Footprint.SCAN;
   }
 
+  Footprint getTransactionFootprint() {
+    boolean onlyLocks =
+        operations.values().stream()
+            .flatMap(List::stream)
+            .map(Operation::kind)
+            .allMatch(kind -> kind == Operation.Kind.LOCK || kind == Operation.Kind.APPEND);
+    return onlyLocks ? Footprint.LOCK : Footprint.READ;
+  }
+
   public Statement withDelay(long newDelayNanos) {
     return new Statement(operations, newDelayNanos, pageSize, rolledBack);
   }

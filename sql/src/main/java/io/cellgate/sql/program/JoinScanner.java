@@ -177,7 +177,7 @@ final class JoinScanner {
 
   private static @Nullable Locking getEntryLocking(TableScan scan) {
     Locking locking = scan.locking();
-    return locking == null || scan.path().index().isPrimary() ? locking : locking.getIndexLocking();
+    return locking == null || scan.path().index().isPrimary() ? locking : locking.toGapLocking();
   }
 
   private void startEntry(byte[] key) {

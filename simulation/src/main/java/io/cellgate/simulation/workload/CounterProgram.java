@@ -1,0 +1,85 @@
+package io.cellgate.simulation.workload;
+
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.shard.Cursor;
+import io.cellgate.core.shard.KeyRange;
+import io.cellgate.core.shard.Locking;
+import io.cellgate.core.shard.ShardProgram;
+import io.cellgate.core.shard.ShardRequest;
+import io.cellgate.core.shard.ShardView;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sums or increments counters, for scenarios that assert each result themselves. Its keys are above
+ * those of {@link ListProgram}, so the history's invariants do not see them.
+ */
+public final class CounterProgram implements ShardProgram {
+  private static final byte[] ENCODED_PROGRAM = {2};
+  private static final byte KEY_PREFIX = 100;
+  private static final KeyRange ALL_COUNTERS = KeyRange.ofPrefix(new byte[] {KEY_PREFIX});
+
+  /** What a request does. Each outputs the sum of the counters that it read. */
+  public enum Action {
+    SUM,
+    SUM_FOR_SHARE,
+    SUM_FOR_UPDATE,
+    GET_FOR_SHARE,
+    INCREMENT;
+
+    /** The sums ignore {@code counter}. */
+    public ShardRequest createRequest(int shard, int counter) {
+      byte[] arguments = new ByteWriter().writeEnum(this).writeInt(counter).toByteArray();
+      return new ShardRequest(shard, ENCODED_PROGRAM, arguments, null);
+    }
+  }
+
+  /** Decodes every program of the simulation. */
+  public static ShardProgram decodeProgram(byte[] program) {
+    return Arrays.equals(program, ENCODED_PROGRAM) ? new CounterProgram() : new ListProgram();
+  }
+
+  @Override
+  public byte @Nullable [] execute(
+      ShardView view, byte[] arguments, byte @Nullable [] continuation, ByteWriter output) {
+    ByteReader reader = new ByteReader(arguments);
+    Action action = reader.readEnum(Action.values());
+    byte[] key = new ByteWriter().writeByte(KEY_PREFIX).writeInt(reader.readInt()).toByteArray();
+    output.writeInt(
+        switch (action) {
+          case SUM -> sumCounters(view, null);
+          case SUM_FOR_SHARE -> sumCounters(view, Locking.SHARED);
+          case SUM_FOR_UPDATE -> sumCounters(view, Locking.EXCLUSIVE);
+          case GET_FOR_SHARE ->
+              lockCounter(
+                  view, key, view.getLockingReader().get(key, Locking.SHARED), Locking.SHARED);
+          case INCREMENT -> {
+            int value = lockCounter(view, key, view.getForUpdate(key), null);
+            view.put(key, new ByteWriter().writeInt(value + 1).toByteArray());
+            yield value;
+          }
+        });
+    return null;
+  }
+
+  private static int sumCounters(ShardView view, @Nullable Locking locking) {
+    int sum = 0;
+    try (Cursor cursor =
+        locking == null
+            ? view.scan(ALL_COUNTERS, false)
+            : view.getLockingReader().scan(ALL_COUNTERS, false, locking)) {
+      while (cursor.advance()) {
+        sum += lockCounter(view, cursor.getKey(), cursor.getValue(), locking);
+      }
+    }
+    return sum;
+  }
+
+  private static int lockCounter(
+      ShardView view, byte[] key, byte @Nullable [] value, @Nullable Locking locking) {
+    return value != null && (locking == null || view.getLockingReader().lockRow(key, locking))
+        ? new ByteReader(value).readInt()
+        : 0;
+  }
+}

@@ -1,0 +1,81 @@
+package io.cellgate.simulation.scenario;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.runtime.Callback;
+import io.cellgate.core.shard.Footprint;
+import io.cellgate.core.shard.IsolationLevel;
+import io.cellgate.core.shard.Page;
+import io.cellgate.core.shard.ShardRequest;
+import io.cellgate.core.shard.Transaction;
+import io.cellgate.core.shard.TransactionOptions;
+import io.cellgate.simulation.Simulation;
+import io.cellgate.simulation.workload.CounterProgram.Action;
+import io.cellgate.simulation.workload.Gateway;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** A transaction on counters, which a scenario runs one statement at a time. */
+final class ScriptedTransaction {
+  static final String COMMITTED = "committed";
+
+  private final Simulation simulation;
+  private final Gateway gateway;
+  private Transaction transaction;
+  private String result;
+
+  ScriptedTransaction(Simulation simulation, Gateway gateway, IsolationLevel level) {
+    this.simulation = simulation;
+    this.gateway = gateway;
+    TransactionOptions options = new TransactionOptions(0, SECONDS.toNanos(2), level);
+    gateway.process().execute(() -> transaction = gateway.cluster().beginTransaction(options));
+  }
+
+  ScriptedTransaction start(Action action, int counter, int... shards) {
+    List<ShardRequest> requests =
+        IntStream.of(shards).mapToObj(shard -> action.createRequest(shard, counter)).toList();
+    return this.<List<Page>>startOperation(
+        callback -> {
+          transaction.beginStatement(action == Action.SUM ? Footprint.READ : Footprint.LOCK);
+          transaction.execute(requests, callback);
+        },
+        pages ->
+            String.valueOf(
+                pages.stream().mapToInt(page -> new ByteReader(page.output()).readInt()).sum()));
+  }
+
+  ScriptedTransaction startCommit() {
+    return this.<Long>startOperation(callback -> transaction.commit(callback), _ -> COMMITTED);
+  }
+
+  /** Returns the sum over all shards, {@link #COMMITTED}, or "error" and a code. */
+  String await() {
+    simulation.waitUntilSolved(() -> result == null ? "the operation does not finish" : null);
+    return result;
+  }
+
+  String run(Action action, int counter, int... shards) {
+    return start(action, counter, shards).await();
+  }
+
+  String commit() {
+    return startCommit().await();
+  }
+
+  void close() {
+    gateway.process().execute(() -> transaction.close());
+  }
+
+  private <T> ScriptedTransaction startOperation(
+      Consumer<Callback<T>> operation, Function<T, String> format) {
+    result = null;
+    Callback<T> callback =
+        Callback.of(
+            value -> result = format.apply(value), error -> result = "error " + error.getCode());
+    gateway.process().execute(() -> operation.accept(callback));
+    return this;
+  }
+}
