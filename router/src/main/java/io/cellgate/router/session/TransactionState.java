@@ -1,5 +1,6 @@
 package io.cellgate.router.session;
 
+import io.cellgate.core.shard.CutOwner;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
@@ -178,7 +179,7 @@ public final class TransactionState {
     Catalog cached = state.getCatalog();
     minPosition = Math.max(state.getPosition(), cached.getPosition());
     state.loop.cluster.openLongSnapshot(
-        new CutOptions(minPosition, state.getSettings().maxStalenessNanos),
+        new CutOptions(minPosition, state.getSettings().maxStalenessNanos, createCutOwner()),
         Callback.of(
             snapshot -> attachLongSnapshot(snapshot, cached, callback),
             error -> endWithError(error, callback)));
@@ -421,7 +422,7 @@ public final class TransactionState {
     ShardSession cut =
         cluster.openCut(
             new CutOptions(
-                minPosition, settings.maxStalenessNanos, settings.replicaRecency, !isOpen()));
+                minPosition, settings.maxStalenessNanos, settings.replicaRecency, !isOpen(), createCutOwner()));
     if (refusal != null) {
       // An answer from the cache costs no more than the refusal.
       cut.restrictToCache(refusal);
@@ -466,5 +467,9 @@ public final class TransactionState {
           "Router is overloaded: it has reached its limit of " + resourceName);
     }
     heldPermits = permits;
+  }
+
+  private CutOwner createCutOwner() {
+    return new CutOwner(state.getUser(), state.connection.getId());
   }
 }
