@@ -31,6 +31,9 @@ A report stays true, so it can be relayed and used late. It ends 5 s in the past
 asks one random shard per maintenance run, only while it lacks a report, and closes the connection again. In the simulator, 48 shards that all took part in
 the same commits needed 383 requests in total, against 2,256 for all pairs. That was not measured with 256 shards or on real hosts.
 
+On a local cluster of three shards, one was stopped while two-row updates continued on the others. Over 70 s and 25,000 updates, not all of
+them cross-shard, each healthy shard kept between 2,200 and 3,700 outcomes, with no trend. The earlier code was not run in that test.
+
 ## What stays
 
 - While a shard is down, its peers keep the commits that it took part in since its last report: at most those of about 25 s, however long the outage is.

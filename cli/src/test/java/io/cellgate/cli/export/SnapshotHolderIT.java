@@ -136,7 +136,15 @@ class SnapshotHolderIT {
 
   private CommandResult runExport(String timeout) {
     return cluster.runCommand(
-        "export", "--database", database, "--tables", "t", "--output", output.toString(), "--timeout", timeout);
+        "export",
+        "--database",
+        database,
+        "--tables",
+        "t",
+        "--output",
+        output.toString(),
+        "--timeout",
+        timeout);
   }
 
   private long countReadableReplicas() {

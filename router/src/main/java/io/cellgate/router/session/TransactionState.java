@@ -1,11 +1,11 @@
 package io.cellgate.router.session;
 
-import io.cellgate.core.shard.CutOwner;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.core.shard.CutOptions;
+import io.cellgate.core.shard.CutOwner;
 import io.cellgate.core.shard.ShardSession;
 import io.cellgate.core.shard.Transaction;
 import io.cellgate.core.shard.TransactionOptions;
@@ -422,7 +422,11 @@ public final class TransactionState {
     ShardSession cut =
         cluster.openCut(
             new CutOptions(
-                minPosition, settings.maxStalenessNanos, settings.replicaRecency, !isOpen(), createCutOwner()));
+                minPosition,
+                settings.maxStalenessNanos,
+                settings.replicaRecency,
+                !isOpen(),
+                createCutOwner()));
     if (refusal != null) {
       // An answer from the cache costs no more than the refusal.
       cut.restrictToCache(refusal);
