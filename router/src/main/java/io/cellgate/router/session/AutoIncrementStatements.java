@@ -30,7 +30,7 @@ record AutoIncrementStatements(SessionState state, Responder responder) {
                     MetadataQueries.findShownTables(statement, catalog, database),
                     Math.max(state.getPosition(), state.transaction.getSnapshotPosition()),
                     responder.continueWith(rewrite));
-    state.transaction.refreshCatalog(_ -> true, responder.continueWith(readCounters));
+    state.transaction.catalogChecks.readNewestCatalog(responder.continueWith(readCounters));
   }
 
   /**

@@ -102,12 +102,7 @@ final class StatementDispatcher {
           state.setDatabase(name);
           responder.sendOk();
         };
-    Catalog cached = state.getCatalog();
-    if (cached.hasDatabase(name)) {
-      select.accept(cached);
-    } else {
-      state.refreshCatalog(catalog -> catalog.hasDatabase(name), responder.continueWith(select));
-    }
+    transaction.catalogChecks.readCatalogForDatabase(name, responder.continueWith(select));
   }
 
   void killConnection(long id, boolean isQueryOnly) {

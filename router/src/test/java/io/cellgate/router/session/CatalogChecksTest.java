@@ -84,6 +84,13 @@ class CatalogChecksTest extends SessionFixture {
   }
 
   @Test
+  void reportsDroppedDatabase() throws SQLException {
+    changeSchema("DROP DATABASE app");
+
+    assertFails(other, "USE app", 1049);
+  }
+
+  @Test
   void returnsNewColumnWithoutRows() throws SQLException {
     changeSchema("ALTER TABLE orders ADD note INT");
 
