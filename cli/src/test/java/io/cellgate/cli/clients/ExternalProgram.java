@@ -18,6 +18,8 @@ enum ExternalProgram {
   MARIADB_DUMP("mariadb-dump", "--version"),
   MYSQL("../.tools/mysql/bin/mysql", "--version"),
   MYSQL_DUMP("../.tools/mysql/bin/mysqldump", "--version"),
+  MYSQL_84("../.tools/mysql84/bin/mysql", "--version"),
+  MYSQL_DUMP_84("../.tools/mysql84/bin/mysqldump", "--version"),
   NODE_MYSQL2("node", "-e", "require('mysql2')"),
   PYMYSQL("/usr/bin/python3", "-c", "import pymysql"),
   SYSBENCH("sysbench", "--version");

@@ -100,7 +100,13 @@ final class StatementDispatcher {
             throw SqlError.UNKNOWN_DATABASE.toException("Unknown database '" + name + "'");
           }
           state.setDatabase(name);
-          responder.sendOk();
+          if (state.connection.isDumpProgram() && !transaction.isOpen()) {
+            // Whatever its options are, a dump reads one snapshot. It begins here, because
+            // mysqldump ignores an error of the SHOW TABLES that follows.
+            transaction.beginLongSnapshot(responder.continueWith(_ -> responder.sendOk()));
+          } else {
+            responder.sendOk();
+          }
         };
     transaction.catalogChecks.readCatalogForDatabase(name, responder.continueWith(select));
   }
@@ -232,9 +238,14 @@ final class StatementDispatcher {
 
   /** A dump file locks each table only to load it faster. Other callers need real exclusion. */
   private void lockTables(SessionStatement.LockTables lock) {
+    if (!lock.write() && state.connection.isDumpProgram() && transaction.hasFixedCatalog()) {
+      // The dump's snapshot gives it the consistency for which it locks.
+      responder.sendOk();
+      return;
+    }
     if (!lock.write() || !state.getSettings().isRestoringDump()) {
       throw SqlError.unsupported(
-          "LOCK TABLES; use SELECT ... FOR UPDATE, or dump with --single-transaction");
+          "LOCK TABLES; use SELECT ... FOR UPDATE, or START TRANSACTION WITH CONSISTENT SNAPSHOT");
     }
     commitAndRun(() -> runAndSendOk(() -> state.isLoadingTable = true));
   }

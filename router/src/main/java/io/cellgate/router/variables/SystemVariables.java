@@ -40,6 +40,11 @@ public final class SystemVariables {
   static final String UNIQUE_CHECKS = "unique_checks";
   public static final String WAIT_TIMEOUT = "wait_timeout";
 
+  /**
+   * Dump files set these for replication and statistics, which cellgate lacks. SET ignores them.
+   */
+  static final Set<String> GLOBALS_OF_DUMPS = Set.of("gtid_purged", "innodb_stats_auto_recalc");
+
   private static final long SECONDS_PER_YEAR = 31_536_000;
   private static final long EIGHT_HOURS_SECONDS = 28_800;
 
@@ -148,6 +153,7 @@ public final class SystemVariables {
     constants.put("collation_server", Collation.DEFAULT.getName());
     constants.put("connect_timeout", limits.loginTimeout().toSeconds());
     constants.put("gtid_mode", "OFF");
+    constants.put("innodb_stats_auto_recalc", 0L);
     constants.put("have_ssl", options.tls() == null ? "DISABLED" : "YES");
     constants.put("hostname", options.routerId());
     constants.put("init_connect", "");

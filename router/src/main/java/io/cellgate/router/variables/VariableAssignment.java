@@ -69,6 +69,9 @@ public final class VariableAssignment {
   }
 
   private void addSystemValue(String name, Scope scope, @Nullable Object value) {
+    if (scope == Scope.GLOBAL && SystemVariables.GLOBALS_OF_DUMPS.contains(name)) {
+      return;
+    }
     if (scope == Scope.GLOBAL) {
       throw SqlError.unsupported("SET GLOBAL; set the variable in each session");
     }

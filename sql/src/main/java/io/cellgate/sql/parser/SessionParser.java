@@ -174,6 +174,10 @@ final class SessionParser {
             : parseScopedVariable();
     tokens.expectAny("=", ":=");
     Scope scope = variable.global() ? Scope.GLOBAL : hasScope ? Scope.SESSION : Scope.DEFAULT;
+    // mysqldump writes '+' in a versioned comment, and then the set as a second string.
+    if (variable.name().equals("gtid_purged") && tokens.getType(1) == TokenType.STRING) {
+      tokens.readString();
+    }
     return new SystemVariableSetting(variable.name(), scope, parseSettingValue());
   }
 

@@ -1,0 +1,149 @@
+package io.cellgate.cli.clients;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellgate.cli.harness.MySqlServer;
+import io.cellgate.cli.harness.TestCluster;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** MySQL 8.4's mysqldump and shell, between cellgate and MySQL. */
+class DumpIT {
+  private static final String SCHEMA =
+      """
+      CREATE TABLE orders (
+        id INT NOT NULL AUTO_INCREMENT, buyer_id BIGINT NOT NULL, total DECIMAL(10, 2) DEFAULT 0,
+        note VARCHAR(20) COLLATE utf8mb4_bin, details JSON, receipt BLOB, paid BIT, ratio DOUBLE,
+        state ENUM('new', 'paid'), created TIMESTAMP(3) NULL,
+        PRIMARY KEY (id, buyer_id), KEY (buyer_id)) PARTITION BY KEY (buyer_id);
+      CREATE TABLE notes (text TEXT);
+      CREATE TABLE refunds (id INT AUTO_INCREMENT PRIMARY KEY);
+      SET sql_mode = 'NO_AUTO_VALUE_ON_ZERO';
+      INSERT INTO orders VALUES
+        (0, 1, 12.5, 'it''s \\\\ 😀', '{"a": [1.0]}', x'00ff275c0a', 1, 1e-300, 'paid', '2024-02-29 01:02:03.456'),
+        (2, 2, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL), (9, 3, -1, '', 'null', '', 0, 0, 'new', NULL);
+      INSERT INTO notes VALUES ('same'), ('same');
+      DELETE FROM orders WHERE id = 9;
+      """;
+
+  /** The generated id shows whether the restored table reuses that of the deleted row. */
+  private static final String CONTENT =
+      """
+      SHOW TABLES;
+      SELECT id, buyer_id, total, note, details, HEX(receipt), paid + 0, ratio, state, created FROM orders ORDER BY id;
+      SELECT * FROM notes;
+      INSERT INTO orders (buyer_id) VALUES (4);
+      SELECT LAST_INSERT_ID();
+      """;
+
+  private static final String EXPECTED_CONTENT =
+      """
+      notes
+      orders
+      refunds
+      0\t1\t12.50\tit's \\\\ 😀\t{"a": [1.0]}\t00FF275C0A\t1\t1e-300\tpaid\t2024-02-29 01:02:03.456
+      2\t2\tNULL\tNULL\tNULL\tNULL\tNULL\tNULL\tNULL\tNULL
+      same
+      same
+      10
+      """;
+
+  private final TestCluster cluster = TestCluster.getShared();
+  private final Server cellgate = new Server(cluster.getPort("a"), cluster.getPassword());
+  private Server mysql;
+
+  private record Server(int port, String password) {
+    byte[] runProgram(ExternalProgram program, byte[] input, String arguments) throws Exception {
+      String common =
+          "--no-defaults --default-character-set=utf8mb4 -h127.0.0.1 -uroot -P%d %s "
+              .formatted(port, password.isEmpty() ? "--skip-password" : "--password=" + password);
+      return program.run(List.of((common + arguments).split(" +")), input);
+    }
+
+    String runScript(String script) throws Exception {
+      return new String(
+          runProgram(ExternalProgram.MYSQL_84, script.getBytes(UTF_8), "--skip-column-names"),
+          UTF_8);
+    }
+
+    byte[] createDump(String arguments) throws Exception {
+      return runProgram(ExternalProgram.MYSQL_DUMP_84, new byte[0], arguments);
+    }
+
+    void restoreDump(byte[] dump) throws Exception {
+      runProgram(ExternalProgram.MYSQL_84, dump, "");
+    }
+
+    void checkAndDrop(String database) throws Exception {
+      assertThat(runScript("USE %s;%sDROP DATABASE %s;".formatted(database, CONTENT, database)))
+          .isEqualTo(EXPECTED_CONTENT);
+    }
+  }
+
+  @BeforeEach
+  void startMySql() throws IOException {
+    mysql = new Server(MySqlServer.getShared().getPort(), "");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "--single-transaction --routines --events --hex-blob --complete-insert --order-by-primary",
+        "--skip-lock-tables --skip-extended-insert --no-autocommit --insert-ignore"
+      })
+  void dumpIsRestoredInMySqlAndCellgate(String options) throws Exception {
+    String database = cluster.createDatabase();
+    cellgate.runScript("USE " + database + ";" + SCHEMA);
+
+    byte[] dump = cellgate.createDump(options + " --databases " + database);
+
+    cellgate.runScript("DROP DATABASE " + database);
+    for (Server target : List.of(mysql, cellgate)) {
+      target.restoreDump(dump);
+      target.checkAndDrop(database);
+    }
+  }
+
+  @Test
+  void dumpOfMySqlWithGtidsIsRestored() throws Exception {
+    mysql.runScript(
+        """
+        SET GLOBAL enforce_gtid_consistency = ON;
+        SET GLOBAL gtid_mode = OFF_PERMISSIVE; SET GLOBAL gtid_mode = ON_PERMISSIVE; SET GLOBAL gtid_mode = ON;
+        SET GLOBAL gtid_purged = '+3aebed99-0b2a-11f2-a1eb-02fc00000001:1-795';
+        CREATE DATABASE from_mysql; USE from_mysql;
+        """
+            + SCHEMA);
+    byte[] dump = mysql.createDump("--databases from_mysql");
+    assertThat(new String(dump, UTF_8)).contains("GTID_PURGED");
+
+    cellgate.restoreDump(dump);
+
+    cellgate.checkAndDrop("from_mysql");
+    mysql.checkAndDrop("from_mysql");
+  }
+
+  /** Another router dumps at once, without a token. */
+  @Test
+  void dumpOfAllDatabasesIsComplete() throws Exception {
+    try (TestCluster own = TestCluster.start(1)) {
+      Server first = new Server(own.getPort("a"), own.getPassword());
+      first.runScript("CREATE DATABASE shop; USE shop;" + SCHEMA);
+
+      byte[] dump = new Server(own.getPort("b"), own.getPassword()).createDump("--all-databases");
+
+      first.runScript("DROP DATABASE shop");
+      first.restoreDump(dump);
+      assertThat(
+              first.runScript(
+                  "USE shop; SELECT COUNT(*) FROM orders; INSERT INTO orders (buyer_id) VALUES (4); SELECT LAST_INSERT_ID() > 9"))
+          .isEqualTo("2\n1\n");
+    }
+  }
+}
