@@ -12,7 +12,8 @@ final class AbortReasons {
 
   static boolean isJustified(Schedule schedule, Run run, Event abort) {
     Level level = schedule.programs().get(abort.transaction()).level();
-    if (abort.step().equals(Step.COMMIT) || (abort.step().isPlainRead() && level != Level.SERIALIZABLE)) {
+    if (abort.step().equals(Step.COMMIT)
+        || (abort.step().isPlainRead() && level != Level.SERIALIZABLE)) {
       return false;
     }
     return abort.message().startsWith("Deadlock")
@@ -23,17 +24,26 @@ final class AbortReasons {
   private static boolean overlapsAnotherStatement(Run run, Event abort) {
     int abortIndex = run.events.indexOf(abort);
     return run.events.subList(abort.issuedAfter(), run.events.size()).stream()
-        .anyMatch(other -> other.transaction() != abort.transaction() && other.issuedAfter() <= abortIndex);
+        .anyMatch(other ->
+            other.transaction() != abort.transaction() && other.issuedAfter() <= abortIndex);
   }
 
   /** Returns whether a commit since the snapshot wrote a key that was read without a lock. */
   private static boolean hasOutdatedRead(Run run, Event abort) {
-    List<Event> reads = run.getEvents(abort.transaction()).stream().filter(event -> event.step().isPlainRead()).toList();
+    List<Event> reads =
+        run.getEvents(abort.transaction()).stream()
+            .filter(event -> event.step().isPlainRead())
+            .toList();
     return !reads.isEmpty()
         && run.events.subList(reads.getFirst().issuedAfter(), run.events.size()).stream()
-            .filter(commit -> commit.step().equals(Step.COMMIT) && commit.issuedAfter() <= run.events.indexOf(abort))
+            .filter(commit ->
+                commit.step().equals(Step.COMMIT)
+                    && commit.issuedAfter() <= run.events.indexOf(abort))
             .flatMap(commit -> run.getEvents(commit.transaction()).stream())
             .filter(event -> event.step().isWrite())
-            .anyMatch(write -> reads.stream().anyMatch(read -> !Collections.disjoint(read.step().keys(), write.step().keys())));
+            .anyMatch(write ->
+                reads.stream()
+                    .anyMatch(
+                        read -> !Collections.disjoint(read.step().keys(), write.step().keys())));
   }
 }

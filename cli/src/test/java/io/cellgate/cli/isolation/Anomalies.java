@@ -52,7 +52,8 @@ final class Anomalies {
       programs.get(transaction).steps().add(parseStep(parts[index].substring(2), 100 + 3 * index));
       order.add(transaction);
     }
-    return new Schedule(parts[0] + " at " + level, false, "INSERT INTO t VALUES (1, 10), (2, 20)", programs, order);
+    return new Schedule(
+        parts[0] + " at " + level, false, "INSERT INTO t VALUES (1, 10), (2, 20)", programs, order);
   }
 
   private static Step parseStep(String text, int value) {
@@ -62,7 +63,10 @@ final class Anomalies {
       case "ROLLBACK" -> Step.ROLLBACK;
       case "get" -> createPointStep(READ_ALL, words[1]);
       case "set" -> createPointStep("UPDATE t SET v = " + value, words[1]);
-      case "read" -> new Step(READ_ALL + (words.length == 1 ? "" : " WHERE " + words[1]), ScheduleGenerator.ALL_KEYS);
+      case "read" ->
+          new Step(
+              READ_ALL + (words.length == 1 ? "" : " WHERE " + words[1]),
+              ScheduleGenerator.ALL_KEYS);
       default -> new Step(text, ScheduleGenerator.ALL_KEYS);
     };
   }

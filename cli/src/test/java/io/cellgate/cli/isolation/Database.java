@@ -18,7 +18,9 @@ import java.util.stream.Stream;
 final class Database implements AutoCloseable {
   private static final int CONNECTION_COUNT = 4;
 
-  /** cellgate lists no lock waits. A slow statement taken for a blocked one only alters the order. */
+  /**
+   * cellgate lists no lock waits. A slow statement taken for a blocked one only alters the order.
+   */
   private static final Duration ASSUMED_BLOCKED_AFTER = Duration.ofMillis(120);
 
   final ExecutorService executor = Executors.newCachedThreadPool();
@@ -75,7 +77,9 @@ final class Database implements AutoCloseable {
     return queryRows(control, "SELECT id, v FROM t ORDER BY id");
   }
 
-  /** Returns whether all of {@code transactions} wait for locks, {@code idle} after the last event. */
+  /**
+   * Returns whether all of {@code transactions} wait for locks, {@code idle} after the last event.
+   */
   boolean areBlocked(Stream<Integer> transactions, Duration idle) throws SQLException {
     if (!isMySql) {
       return idle.compareTo(ASSUMED_BLOCKED_AFTER) > 0;

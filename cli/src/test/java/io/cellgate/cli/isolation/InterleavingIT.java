@@ -48,19 +48,24 @@ class InterleavingIT {
             .sorted(Comparator.comparing(Schedule::isIndexed))
             .collect(Collectors.toCollection(ConcurrentLinkedQueue::new));
     try (TestCluster cluster =
-            TestCluster.start(LocalCluster.Options.DEFAULT.withShardCount(3).withLinkRoundTrip(Duration.ofMillis(2)));
+            TestCluster.start(
+                LocalCluster.Options.DEFAULT
+                    .withShardCount(3)
+                    .withLinkRoundTrip(Duration.ofMillis(2)));
         ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT)) {
       Callable<Void> worker = () -> checkSchedules(cluster, server, schedules);
       for (Future<Void> result : executor.invokeAll(Collections.nCopies(THREAD_COUNT, worker))) {
         result.get();
       }
     }
-    System.out.printf("%s commits, %s aborts, %d violations%n", commitCount, abortCount, violations.size());
+    System.out.printf(
+        "%s commits, %s aborts, %d violations%n", commitCount, abortCount, violations.size());
     assertThat(violations.stream().limit(MAX_REPORTED_VIOLATIONS)).isEmpty();
     assertThat(abortCount.get()).as("aborts").isPositive().isLessThan(commitCount.get() / 4);
   }
 
-  private Void checkSchedules(TestCluster cluster, MySqlServer server, Queue<Schedule> schedules) throws Exception {
+  private Void checkSchedules(TestCluster cluster, MySqlServer server, Queue<Schedule> schedules)
+      throws Exception {
     String name = cluster.createDatabase();
     try (Database cellgate = Database.createOn(cluster, name);
         Database mySql = Database.createOn(server, name)) {
@@ -71,7 +76,8 @@ class InterleavingIT {
     return null;
   }
 
-  private void checkSchedule(Database cellgate, Database mySql, Schedule schedule) throws Exception {
+  private void checkSchedule(Database cellgate, Database mySql, Schedule schedule)
+      throws Exception {
     Run run = Run.runSchedule(cellgate, schedule);
     List<String> table = cellgate.readTable();
     List<String> problems = new ArrayList<>();

@@ -25,7 +25,11 @@ final class OutcomeSearch {
     this.schedule = schedule;
     this.observed = observed;
     this.observedTable = observedTable;
-    this.committed = IntStream.range(0, schedule.programs().size()).filter(observed::isCommitted).boxed().toList();
+    this.committed =
+        IntStream.range(0, schedule.programs().size())
+            .filter(observed::isCommitted)
+            .boxed()
+            .toList();
   }
 
   boolean findOrder() throws Exception {
@@ -58,7 +62,10 @@ final class OutcomeSearch {
       List<Integer> candidates =
           committed.stream()
               .filter(run::canIssue)
-              .sorted(Comparator.comparing(transaction -> observed.events.indexOf(observed.getEvents(transaction).get(run.getEvents(transaction).size()))))
+              .sorted(
+                  Comparator.comparingInt(transaction ->
+                      observed.events.indexOf(
+                          observed.getEvents(transaction).get(run.getEvents(transaction).size()))))
               .toList();
       if (candidates.isEmpty()) {
         break;

@@ -53,7 +53,9 @@ final class Run {
     database.prepare(schedule);
   }
 
-  /** Follows the schedule's order. The steps of a blocked transaction are issued when it resumes. */
+  /**
+   * Follows the schedule's order. The steps of a blocked transaction are issued when it resumes.
+   */
   static Run runSchedule(Database database, Schedule schedule) throws Exception {
     Run run = new Run(database, schedule);
     List<Integer> remaining = new ArrayList<>(schedule.order());
@@ -86,7 +88,9 @@ final class Run {
   /** Issues the next step, and returns when every running statement has finished or is blocked. */
   void issueNext(int transaction) throws Exception {
     issueOrder.add(transaction);
-    issue(transaction, schedule.programs().get(transaction).steps().get(getEvents(transaction).size()));
+    issue(
+        transaction,
+        schedule.programs().get(transaction).steps().get(getEvents(transaction).size()));
     awaitBlocked();
   }
 
@@ -98,7 +102,8 @@ final class Run {
 
   /** Rolls back every transaction that has not ended. */
   void rollBack() throws Exception {
-    List<Integer> remaining = new ArrayList<>(IntStream.range(0, schedule.programs().size()).boxed().toList());
+    List<Integer> remaining =
+        new ArrayList<>(IntStream.range(0, schedule.programs().size()).boxed().toList());
     while (!remaining.isEmpty() || !running.isEmpty()) {
       for (Integer transaction : List.copyOf(remaining)) {
         if (!running.containsKey(transaction)) {
@@ -129,7 +134,8 @@ final class Run {
       if (event != null) {
         recordEvent(event);
         lastEventNanoTime = System.nanoTime();
-      } else if (database.areBlocked(running.keySet().stream(), Duration.ofNanos(System.nanoTime() - lastEventNanoTime))) {
+      } else if (database.areBlocked(
+          running.keySet().stream(), Duration.ofNanos(System.nanoTime() - lastEventNanoTime))) {
         return;
       }
     }

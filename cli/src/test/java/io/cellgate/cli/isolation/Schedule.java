@@ -9,7 +9,8 @@ import java.util.Set;
  * @param setUp the statement that fills the empty table
  * @param order a transaction index for each statement
  */
-record Schedule(String name, boolean isIndexed, String setUp, List<Program> programs, List<Integer> order) {
+record Schedule(
+    String name, boolean isIndexed, String setUp, List<Program> programs, List<Integer> order) {
   enum Level {
     READ_COMMITTED,
     REPEATABLE_READ,

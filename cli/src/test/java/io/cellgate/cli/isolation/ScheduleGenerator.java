@@ -52,7 +52,8 @@ final class ScheduleGenerator {
             .filter(key -> key == 1 || random.nextInt(3) > 0)
             .mapToObj(key -> "(%d, %d)".formatted(key, key))
             .collect(Collectors.joining(", "));
-    return new Schedule(name, random.nextBoolean(), "INSERT INTO t VALUES " + rows, programs, order);
+    return new Schedule(
+        name, random.nextBoolean(), "INSERT INTO t VALUES " + rows, programs, order);
   }
 
   private Level drawLevel() {
@@ -70,7 +71,9 @@ final class ScheduleGenerator {
       case 3 -> new Step(select + " FOR UPDATE", predicate.keys());
       case 4 -> new Step(select + " FOR SHARE", predicate.keys());
       case 5, 6, 7 ->
-          new Step("UPDATE t SET v = v + %d WHERE %s".formatted(increment, predicate.sql()), predicate.keys());
+          new Step(
+              "UPDATE t SET v = v + %d WHERE %s".formatted(increment, predicate.sql()),
+              predicate.keys());
       case 8 -> new Step("DELETE FROM t WHERE " + predicate.sql(), predicate.keys());
       case 9, 10 -> new Step(insert, Set.of(key));
       default -> new Step(insert + " ON DUPLICATE KEY UPDATE v = v + " + increment, Set.of(key));
@@ -84,7 +87,8 @@ final class ScheduleGenerator {
     int high = Math.max(first, second);
     return switch (random.nextInt(8)) {
       case 0, 1, 2 -> new Predicate("id = " + first, Set.of(first));
-      case 3 -> new Predicate("id IN (%d, %d)".formatted(low, high), Set.copyOf(List.of(low, high)));
+      case 3 ->
+          new Predicate("id IN (%d, %d)".formatted(low, high), Set.copyOf(List.of(low, high)));
       case 4 -> new Predicate("id BETWEEN %d AND %d".formatted(low, high), getKeys(low, high));
       case 5 -> new Predicate("v <= " + high, ALL_KEYS);
       case 6 -> new Predicate("v > " + low, ALL_KEYS);
