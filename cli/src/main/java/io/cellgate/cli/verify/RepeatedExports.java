@@ -3,7 +3,6 @@ package io.cellgate.cli.verify;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.cli.export.CsvExports;
-import io.cellgate.core.shard.Cluster;
 import io.cellgate.export.ExportDefinition;
 import io.cellgate.server.CommandException;
 import io.cellgate.server.config.ClusterConfig;
@@ -75,7 +74,7 @@ public record RepeatedExports(ClusterConfig config) implements Recording.Activit
                 "",
                 startNanos,
                 recording.getElapsedNanos(),
-                Cluster.MAX_STALENESS_NANOS,
+                0,
                 List.of(),
                 List.of(new Step(Step.Type.READ, startNanos, rows)),
                 Operation.Outcome.SUCCEEDED,

@@ -2,7 +2,6 @@ package io.cellgate.node.read;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.cellgate.core.codec.ByteKey;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.shard.Cluster;
@@ -15,8 +14,6 @@ import io.cellgate.node.state.Intent;
 import io.cellgate.node.state.ShardState;
 import io.cellgate.node.state.Suspension;
 import io.cellgate.replication.RecoveryEpoch;
-import io.cellgate.storage.Version;
-import io.cellgate.transport.protocol.KeyChange;
 import io.cellgate.transport.protocol.NodeLink;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
@@ -56,8 +53,6 @@ public final class ReadService {
    * have normally reached that, and a transaction keeps most of the 5 s for its later statements.
    */
   private static final long MAX_RETRY_AGE_NANOS = MILLISECONDS.toNanos(500);
-
-  private static final int MAX_LISTED_CHANGES = 8192;
 
   /** A lookup asks every participant, so a read of a wider transaction waits for its RESOLVE. */
   private static final int MAX_LOOKUP_PARTICIPANTS = 16;
@@ -269,7 +264,7 @@ public final class ReadService {
         }
         sendRows(call, reply);
       }
-      case Request.GetChanges changes -> call.reply(listChanges(changes.knownPosition(), floor));
+      case Request.GetChanges changes -> call.reply(ChangeLists.listChanges(state, changes.knownPosition(), floor, getRecoveryEpoch()));
       case Request.GetOutcome lookup ->
           call.reply(
               Objects.requireNonNullElse(
@@ -281,25 +276,6 @@ public final class ReadService {
         retainedSnapshots.retain(call, retain);
       }
     }
-  }
-
-  private Reply listChanges(long knownPosition, long floor) {
-    long end = state.getResolvedPosition();
-    List<Version> versions =
-        state.getVersions().findVersionsAbove(knownPosition, MAX_LISTED_CHANGES);
-    if (versions == null) {
-      return new Reply.Changes(end, end, floor, getRecoveryEpoch(), List.of());
-    }
-    return new Reply.Changes(
-        knownPosition,
-        end,
-        floor,
-        getRecoveryEpoch(),
-        versions.stream()
-            .filter(version -> version.commitPosition() <= end)
-            .map(version ->
-                new KeyChange(ByteKey.computeHash(version.write().key()), version.commitPosition()))
-            .toList());
   }
 
   private long getRecoveryEpoch() {

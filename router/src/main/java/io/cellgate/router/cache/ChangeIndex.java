@@ -13,14 +13,15 @@ import java.util.stream.Stream;
  * reads a shard of a large cluster too seldom to keep up with the changes alone. Thread-safe.
  */
 final class ChangeIndex {
-  private static final int MAX_RECENT_CHANGES = 256;
+  private static final int MAX_RECENT_CHANGES = 512;
 
   /**
    * Every change of a shard above {@code start} and at or below {@code end} is in {@code
-   * recentChanges} or in the index's table.
+   * recentChanges}, in {@code inDoubt} or in the index's table.
    *
    * @param freshnessFloor the lowest cut that is fresh enough until {@code expiryProofTime}
    * @param recentChanges changes above the site cut, which must not yet invalidate results at it
+   * @param inDoubt keys that may have changed anywhere at or above their positions
    */
   record Window(
       long start,
@@ -28,16 +29,21 @@ final class ChangeIndex {
       long freshnessFloor,
       long expiryProofTime,
       long recoveryEpoch,
-      List<KeyChange> recentChanges) {
-    /** A floor above {@code end} can still rise, when a transaction below it is resolved. */
+      KeyPositions recentChanges,
+      KeyPositions inDoubt) {
+    /** This holds only for keys that are not in doubt at the floor, which their RESOLVE raises. */
     boolean provesFreshness(long position) {
       return position >= freshnessFloor && end >= freshnessFloor;
+    }
+
+    boolean isInDoubt(int keyHash, long position) {
+      return inDoubt.hasPositionIn(keyHash, 0, position);
     }
   }
 
   private static final class ShardState {
     final AtomicBoolean refreshing = new AtomicBoolean();
-    volatile Window window = new Window(0, 0, 0, 0, 0, List.of());
+    volatile Window window = new Window(0, 0, 0, 0, 0, KeyPositions.EMPTY, KeyPositions.EMPTY);
 
     /** Since the last refresh. Unsynchronized: a lost update only moves the next refresh. */
     int readCount;
@@ -72,14 +78,9 @@ final class ChangeIndex {
       int shard, Window window, int keyHash, long firstPosition, long secondPosition) {
     long lowerPosition = Math.min(firstPosition, secondPosition);
     long upperPosition = Math.max(firstPosition, secondPosition);
-    for (KeyChange change : window.recentChanges()) {
-      if (change.keyHash() == keyHash
-          && change.commitPosition() > lowerPosition
-          && change.commitPosition() <= upperPosition) {
-        return true;
-      }
-    }
-    return changePositions.get(getBucket(shard, keyHash)) > lowerPosition;
+    return window.isInDoubt(keyHash, upperPosition)
+        || window.recentChanges().hasPositionIn(keyHash, lowerPosition, upperPosition)
+        || changePositions.get(getBucket(shard, keyHash)) > lowerPosition;
   }
 
   /**
@@ -100,7 +101,7 @@ final class ChangeIndex {
   void addChanges(int shard, Reply.Changes changes, long siteCut, long expiryProofTime) {
     Window previous = getWindow(shard);
     List<KeyChange> recentChanges = new ArrayList<>();
-    for (List<KeyChange> list : List.of(changes.changes(), previous.recentChanges())) {
+    for (List<KeyChange> list : List.of(changes.changes(), previous.recentChanges().getEntries())) {
       for (KeyChange change : list) {
         if (change.commitPosition() > siteCut && recentChanges.size() < MAX_RECENT_CHANGES) {
           recentChanges.add(change);
@@ -123,7 +124,7 @@ final class ChangeIndex {
             changes.freshnessFloor(),
             expiryProofTime,
             changes.recoveryEpoch(),
-            recentChanges);
+            new KeyPositions(recentChanges), new KeyPositions(changes.inDoubt()));
   }
 
   void endRefresh(int shard) {

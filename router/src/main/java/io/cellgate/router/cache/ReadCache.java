@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Answers point reads from a {@link ResultStore}, for one event loop. A result that a replica
  * computed at cut R also holds at cut C if none of its keys changed between the two, so the cache
  * follows each busy shard's changes. A hit passes a replica's three checks, on this router's clock:
- * the changes are known through C, nothing at or below C is in doubt, and a replica recently proved
+ * the changes are known through C, none of its keys is in doubt at C, and a replica recently proved
  * the freshness of C. See journal/read-cache.md.
  */
 public final class ReadCache {
@@ -50,9 +50,10 @@ public final class ReadCache {
     Window window = changes.getWindow(shard);
     changes.recordRead(shard);
     boolean hasProof = hasValidProof(shard, window);
-    // A raised cut is ahead of any window, so a refresh for its sake would be wasted.
-    if (!hasProof || (position > window.end() && client.raiseToSiteCut(1) > window.end())) {
-      refreshWindow(shard);
+    // Cuts rise to the router's latest write, so the window follows that before they ask for it.
+    long latestCut = client.chooseCut(1);
+    if (!hasProof || latestCut > window.end()) {
+      refreshWindow(shard, hasProof ? latestCut : client.raiseToSiteCut(1));
     }
     ByteReader result = hasProof && window.provesFreshness(position) ? results.find(request) : null;
     if (result == null || result.readVarLong() != window.recoveryEpoch()) {
@@ -62,13 +63,23 @@ public final class ReadCache {
     int[] keyHashes = new int[result.readByte()];
     Arrays.setAll(keyHashes, _ -> result.readInt());
     // An equal position is the only hit that a key which changes all the time can have.
-    if (resultPosition != position
-        && !isUnchanged(shard, window, keyHashes, position, resultPosition)) {
+    if (resultPosition == position
+        ? isInDoubtAtFloor(window, keyHashes)
+        : !isUnchanged(shard, window, keyHashes, position, resultPosition)) {
       return null;
     }
     return new Reply.Rows(
         new Page(result.readRaw(result.getRemaining()), null),
         new Reply.ReadSet(keyHashes, window.recoveryEpoch()));
+  }
+
+  private static boolean isInDoubtAtFloor(Window window, int[] keyHashes) {
+    for (int keyHash : keyHashes) {
+      if (window.isInDoubt(keyHash, window.freshnessFloor())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean isUnchanged(
@@ -112,7 +123,8 @@ public final class ReadCache {
         && client.getMonitor().getClock().getProofTime() - window.expiryProofTime() < 0;
   }
 
-  private void refreshWindow(int shard) {
+  /** The replica answers once it has closed {@code position}. */
+  private void refreshWindow(int shard, long position) {
     if (!changes.tryStartRefresh(shard)) {
       return;
     }
@@ -120,7 +132,7 @@ public final class ReadCache {
     long expiryProofTime = client.getMonitor().getClock().getProofTime() + PROOF_VALIDITY_NANOS;
     long knownPosition = changes.getWindow(shard).end();
     ReplicaCall.Target target =
-        new ReplicaCall.Target(client.raiseToSiteCut(1), MAX_PROOF_AGE_NANOS, startNanoTime);
+        new ReplicaCall.Target(position, MAX_PROOF_AGE_NANOS, startNanoTime);
     new ReplicaCall(
             client,
             shard,

@@ -24,6 +24,14 @@ class ChangeIndexTest {
   }
 
   @Test
+  void keyInDoubtMayHaveChangedAnywhereFromItsPrepare() {
+    index.addChanges(0, new Reply.Changes(0, 300, 0, 0, List.of(), List.of(new KeyChange(KEY_HASH, 200))), 100, 0);
+    assertThat(mayHaveChanged(50, 199)).isFalse();
+    assertThat(mayHaveChanged(199, 200)).isTrue();
+    assertThat(mayHaveChanged(250, 300)).isTrue();
+  }
+
+  @Test
   void changeOutlivesLaterRefreshes() {
     addChanges(0, 300, 100, List.of(new KeyChange(KEY_HASH, 200)));
     addChanges(300, 400, 150, List.of());
@@ -72,7 +80,7 @@ class ChangeIndexTest {
   }
 
   private void addChanges(long start, long end, long siteCut, List<KeyChange> changes) {
-    index.addChanges(0, new Reply.Changes(start, end, 0, 0, changes), siteCut, 0);
+    index.addChanges(0, new Reply.Changes(start, end, 0, 0, changes, List.of()), siteCut, 0);
   }
 
   private boolean mayHaveChanged(long firstPosition, long secondPosition) {

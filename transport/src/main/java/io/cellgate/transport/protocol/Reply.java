@@ -23,7 +23,7 @@ public sealed interface Reply extends Message {
               reader.readLong(),
               reader.readLong(),
               reader.readVarLong(),
-              reader.readList(KeyChange::readFrom));
+              reader.readList(KeyChange::readFrom), reader.readList(KeyChange::readFrom));
       case Reached.TAG -> new Reached(reader.readVarLong());
       case LastPosition.TAG -> new LastPosition(reader.readLong());
       case TooOld.TAG -> new TooOld(reader.readLong());
@@ -87,15 +87,16 @@ public sealed interface Reply extends Message {
   }
 
   /**
-   * All writes committed above {@code start} and at or below {@code end}, where nothing is in
-   * doubt.
+   * All writes committed above {@code start} and at or below {@code end}, except for those in
+   * {@code inDoubt}.
    *
    * @param start the requested position, or {@code end} if the replica cannot list that many
    *     changes
    * @param freshnessFloor the lowest cut that meets the request's staleness bound
+   * @param inDoubt the keys of unresolved PREPAREs, each with the position of its PREPARE
    */
   record Changes(
-      long start, long end, long freshnessFloor, long recoveryEpoch, List<KeyChange> changes)
+      long start, long end, long freshnessFloor, long recoveryEpoch, List<KeyChange> changes, List<KeyChange> inDoubt)
       implements Reply {
     static final int TAG = 32;
 
@@ -107,7 +108,7 @@ public sealed interface Reply extends Message {
           .writeLong(end)
           .writeLong(freshnessFloor)
           .writeVarLong(recoveryEpoch)
-          .writeList(changes, KeyChange::writeTo);
+          .writeList(changes, KeyChange::writeTo).writeList(inDoubt, KeyChange::writeTo);
     }
   }
 

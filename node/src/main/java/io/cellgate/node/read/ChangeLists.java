@@ -1,0 +1,54 @@
+package io.cellgate.node.read;
+
+import io.cellgate.core.codec.ByteKey;
+import io.cellgate.node.state.ShardState;
+import io.cellgate.storage.Version;
+import io.cellgate.storage.Write;
+import io.cellgate.transport.protocol.KeyChange;
+import io.cellgate.transport.protocol.Reply;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Lists a shard's recent changes for the routers' caches. */
+final class ChangeLists {
+  private static final int MAX_LISTED_CHANGES = 8192;
+  private static final int MAX_LISTED_IN_DOUBT_KEYS = 256;
+
+  private ChangeLists() {}
+
+  /**
+   * Lists the changes of the entries above {@code knownPosition}, up to the closed position, or to
+   * a PREPARE whose keys are too many to list. A RESOLVE is a later entry, so a later list has its
+   * changes even if they commit at or below this list's end.
+   */
+  static Reply.Changes listChanges(
+      ShardState state, long knownPosition, long freshnessFloor, long recoveryEpoch) {
+    long end = state.getClosedPosition();
+    List<KeyChange> inDoubt = new ArrayList<>();
+    for (ShardState.Prepared prepared : state.getPrepared()) {
+      long position = prepared.intent().getPosition();
+      List<Write> writes = prepared.command().writeSet().writes();
+      if (inDoubt.size() + writes.size() > MAX_LISTED_IN_DOUBT_KEYS) {
+        end = position - 1;
+        break;
+      }
+      writes.forEach(write -> inDoubt.add(createChange(write, position)));
+    }
+    List<Version> versions =
+        state.getVersions().findVersionsAbove(knownPosition, MAX_LISTED_CHANGES);
+    if (versions == null) {
+      return new Reply.Changes(end, end, freshnessFloor, recoveryEpoch, List.of(), inDoubt);
+    }
+    List<KeyChange> changes = new ArrayList<>(versions.size());
+    for (Version version : versions) {
+      if (version.commitPosition() <= end) {
+        changes.add(createChange(version.write(), version.commitPosition()));
+      }
+    }
+    return new Reply.Changes(knownPosition, end, freshnessFloor, recoveryEpoch, changes, inDoubt);
+  }
+
+  private static KeyChange createChange(Write write, long position) {
+    return new KeyChange(ByteKey.computeHash(write.key()), position);
+  }
+}
