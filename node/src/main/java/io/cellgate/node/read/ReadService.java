@@ -264,7 +264,9 @@ public final class ReadService {
         }
         sendRows(call, reply);
       }
-      case Request.GetChanges changes -> call.reply(ChangeLists.listChanges(state, changes.knownPosition(), floor, getRecoveryEpoch()));
+      case Request.GetChanges changes ->
+          call.reply(
+              ChangeLists.listChanges(state, changes.knownPosition(), floor, getRecoveryEpoch()));
       case Request.GetOutcome lookup ->
           call.reply(
               Objects.requireNonNullElse(

@@ -124,7 +124,8 @@ final class ChangeIndex {
             changes.freshnessFloor(),
             expiryProofTime,
             changes.recoveryEpoch(),
-            new KeyPositions(recentChanges), new KeyPositions(changes.inDoubt()));
+            new KeyPositions(recentChanges),
+            new KeyPositions(changes.inDoubt()));
   }
 
   void endRefresh(int shard) {

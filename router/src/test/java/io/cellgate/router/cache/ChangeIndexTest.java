@@ -25,7 +25,11 @@ class ChangeIndexTest {
 
   @Test
   void keyInDoubtMayHaveChangedAnywhereFromItsPrepare() {
-    index.addChanges(0, new Reply.Changes(0, 300, 0, 0, List.of(), List.of(new KeyChange(KEY_HASH, 200))), 100, 0);
+    index.addChanges(
+        0,
+        new Reply.Changes(0, 300, 0, 0, List.of(), List.of(new KeyChange(KEY_HASH, 200))),
+        100,
+        0);
     assertThat(mayHaveChanged(50, 199)).isFalse();
     assertThat(mayHaveChanged(199, 200)).isTrue();
     assertThat(mayHaveChanged(250, 300)).isTrue();

@@ -23,7 +23,8 @@ public sealed interface Reply extends Message {
               reader.readLong(),
               reader.readLong(),
               reader.readVarLong(),
-              reader.readList(KeyChange::readFrom), reader.readList(KeyChange::readFrom));
+              reader.readList(KeyChange::readFrom),
+              reader.readList(KeyChange::readFrom));
       case Reached.TAG -> new Reached(reader.readVarLong());
       case LastPosition.TAG -> new LastPosition(reader.readLong());
       case TooOld.TAG -> new TooOld(reader.readLong());
@@ -96,7 +97,12 @@ public sealed interface Reply extends Message {
    * @param inDoubt the keys of unresolved PREPAREs, each with the position of its PREPARE
    */
   record Changes(
-      long start, long end, long freshnessFloor, long recoveryEpoch, List<KeyChange> changes, List<KeyChange> inDoubt)
+      long start,
+      long end,
+      long freshnessFloor,
+      long recoveryEpoch,
+      List<KeyChange> changes,
+      List<KeyChange> inDoubt)
       implements Reply {
     static final int TAG = 32;
 
@@ -108,7 +114,8 @@ public sealed interface Reply extends Message {
           .writeLong(end)
           .writeLong(freshnessFloor)
           .writeVarLong(recoveryEpoch)
-          .writeList(changes, KeyChange::writeTo).writeList(inDoubt, KeyChange::writeTo);
+          .writeList(changes, KeyChange::writeTo)
+          .writeList(inDoubt, KeyChange::writeTo);
     }
   }
 
