@@ -55,9 +55,9 @@ final class CommandDispatcher {
       }
       case STMT_RESET -> {
         statements.getBinding(readStatementId(reader)).reset();
-        responses.writeOk();
+        handler.acknowledgeCommand();
       }
-      case PING -> responses.writeOk();
+      case PING -> handler.acknowledgeCommand();
       case QUIT -> connection.close();
       case INIT_DB -> handler.useDatabase(new String(reader.readRemaining(), UTF_8));
       case FIELD_LIST -> handler.listFields(reader.readTerminatedString());

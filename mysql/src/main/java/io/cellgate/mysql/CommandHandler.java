@@ -45,6 +45,9 @@ public interface CommandHandler {
 
   String getStatistics();
 
+  /** Answers OK to a command that the protocol layer has run, such as COM_PING. */
+  void acknowledgeCommand();
+
   /** Answers the current command with {@code error}, which the protocol layer raised. */
   void failCommand(DatabaseException error);
 

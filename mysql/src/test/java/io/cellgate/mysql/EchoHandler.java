@@ -108,6 +108,11 @@ final class EchoHandler implements CommandHandler {
   }
 
   @Override
+  public void acknowledgeCommand() {
+    responses.writeOk();
+  }
+
+  @Override
   public void failCommand(DatabaseException error) {
     responses.writeError(error);
   }

@@ -22,9 +22,12 @@ public final class AccessControl {
     }
   }
 
-  /** Returns whether {@code statement} needs a read-write transaction. */
-  static boolean needsWriteAccess(Statement statement) {
-    return getRequiredLevel(statement, "") == AccessLevel.READ_WRITE;
+  /** As in MySQL, this error precedes those of planning, and starts no transaction. */
+  static void checkAccessMode(Statement statement, SessionState state) {
+    if (state.transaction.isReadOnly()
+        && getRequiredLevel(statement, state.getUser()) == AccessLevel.READ_WRITE) {
+      throw TransactionState.createReadOnlyError();
+    }
   }
 
   public static void checkAccess(AccessLevel required, SessionState state) {

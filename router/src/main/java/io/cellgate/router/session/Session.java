@@ -20,6 +20,7 @@ import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.parser.NormalizedStatement;
 import io.cellgate.sql.parser.ParsedStatement;
 import io.cellgate.sql.parser.Parser;
+import io.cellgate.sql.type.Collation;
 import io.cellgate.sql.type.Literals;
 import io.cellgate.sql.type.TextFormat;
 import io.cellgate.transport.netty.PeerLiveness;
@@ -116,6 +117,7 @@ final class Session implements CommandHandler {
   public void prepareStatement(
       byte[] payload, int offset, BiConsumer<PreparedStatement, ResultColumns> onPrepared) {
     checkCharacterSet(payload, offset, payload.length);
+    state.setPreparedCollation(null);
     byte[] text = Arrays.copyOfRange(payload, offset, payload.length);
     StatementTemplate template = server.statements.getPreparedTemplate(text, state.getDatabase());
     describeColumns(template, columns -> onPrepared.accept(new Prepared(text, template), columns));
@@ -152,6 +154,12 @@ final class Session implements CommandHandler {
             server.getUptimeSeconds(),
             server.getConnectionCount(),
             server.counters.statements.sum());
+  }
+
+  @Override
+  public void acknowledgeCommand() {
+    state.diagnostics.keepConditions();
+    responder.sendOk();
   }
 
   @Override
@@ -252,6 +260,7 @@ final class Session implements CommandHandler {
         state.loop.normalizer.normalize(payload, offset, payload.length);
     int nextOffset = normalized.getNextOffset();
     checkCharacterSet(payload, offset, nextOffset);
+    state.setPreparedCollation(null);
     if (nextOffset < payload.length) {
       if (!connection.allowsMultiStatements()) {
         throw SqlError.SYNTAX.toException(
@@ -273,6 +282,7 @@ final class Session implements CommandHandler {
   private void describeColumns(StatementTemplate template, Consumer<ResultColumns> respond) {
     Statement statement = template.getStatement();
     AccessControl.checkStatement(statement, state);
+    AccessControl.checkAccessMode(statement, state);
     if (statement instanceof SessionStatement || statement instanceof DdlStatement) {
       respond.accept(ResultColumns.NONE);
       return;
@@ -311,6 +321,7 @@ final class Session implements CommandHandler {
   private final class Prepared implements PreparedStatement {
     private final byte[] text;
     private final @Nullable String database;
+    private final Collation collation = state.getSettings().connectionCollation;
     private final int parameterCount;
     private WeakReference<StatementTemplate> cachedTemplate;
 
@@ -330,6 +341,7 @@ final class Session implements CommandHandler {
     public void execute(@Nullable Object[] parameters) {
       try {
         checkCharacterSet(parameters);
+        state.setPreparedCollation(collation);
         StatementTemplate template = cachedTemplate.get();
         if (template == null) {
           template = server.statements.getPreparedTemplate(text, database);

@@ -56,6 +56,9 @@ public final class SessionState implements StatementEnvironment, VariableReader 
   /** The default database of the running statement, which a prepared one keeps from PREPARE. */
   private @Nullable String statementDatabase;
 
+  /** The connection collation that the running prepared statement keeps from PREPARE, or null. */
+  private @Nullable Collation preparedCollation;
+
   /** By variable name, or by "" for the database; null while there are none. */
   private @Nullable Map<String, StateChange> unreportedChanges;
 
@@ -155,6 +158,15 @@ public final class SessionState implements StatementEnvironment, VariableReader 
         .map(Database::collation)
         .findFirst()
         .orElse(Collation.DEFAULT);
+  }
+
+  /** Returns the collation of the running statement's literals and parameters. */
+  Collation getStatementCollation() {
+    return preparedCollation == null ? settings.connectionCollation : preparedCollation;
+  }
+
+  void setPreparedCollation(@Nullable Collation collation) {
+    preparedCollation = collation;
   }
 
   void setStatementDatabase(@Nullable String name) {

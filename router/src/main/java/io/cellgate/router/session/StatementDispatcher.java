@@ -50,10 +50,7 @@ final class StatementDispatcher {
     if (!(statement instanceof DdlStatement)) {
       AccessControl.checkStatement(statement, state);
     }
-    // As in MySQL, this error precedes those of planning, and starts no transaction.
-    if (transaction.isReadOnly() && AccessControl.needsWriteAccess(statement)) {
-      throw TransactionState.createReadOnlyError();
-    }
+    AccessControl.checkAccessMode(statement, state);
     if (state.isLoadingTable && readsRows(statement)) {
       throw SqlError.unsupported("SELECT, UPDATE and DELETE between LOCK TABLES and UNLOCK TABLES");
     }

@@ -86,9 +86,7 @@ final class StatementTemplate {
   CompiledPlan getPlan(Catalog catalog, @Nullable Object[] parameters, SessionState state) {
     List<CompiledPlan> cachedPlans = plans;
     for (int index = 0; index < cachedPlans.size(); index++) {
-      if (cachedPlans
-          .get(index)
-          .matches(catalog, state.getSettings().connectionCollation, parameters)) {
+      if (cachedPlans.get(index).matches(catalog, state.getStatementCollation(), parameters)) {
         return cachedPlans.get(index);
       }
     }
@@ -116,7 +114,7 @@ final class StatementTemplate {
         isMetadataQuery
             ? MetadataQueries.rewrite(getStatement(), catalog, database, state.getUser())
             : getStatement();
-    Collation collation = state.getSettings().connectionCollation;
+    Collation collation = state.getStatementCollation();
     Plan plan =
         Planner.createPlan(statement, new PlanContext(catalog, database, types, collation, state));
     state.server.counters.createdPlans.increment();

@@ -1,0 +1,112 @@
+package io.cellgate.cli.sessions;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cellgate.cli.harness.TestCluster;
+import io.cellgate.cli.harness.Waiting;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Handshakes, cursors and disconnects on a real cluster. */
+class ConnectionIT {
+  private static final int ROW_COUNT = 400;
+  private static final String INCREMENT = "UPDATE t SET v = v + 1";
+  private static final String UTF8_TEXT = "SELECT CHAR_LENGTH('é')";
+
+  private final TestCluster cluster = TestCluster.getShared();
+  private String database;
+  private CommandClient observer;
+
+  @BeforeEach
+  void createTable() throws IOException, SQLException {
+    database = cluster.createDatabase();
+    observer = connect(255);
+    observer.query("CREATE TABLE t (id INT PRIMARY KEY, v INT); SET read_mode = 'primary'");
+    observer.query(
+        IntStream.range(0, ROW_COUNT)
+            .mapToObj(id -> "(" + id + ", 0)")
+            .collect(Collectors.joining(",", "INSERT INTO t VALUES ", "")));
+  }
+
+  @AfterEach
+  void closeObserver() throws IOException {
+    observer.close();
+  }
+
+  @Test
+  void commandsSentBeforeDisconnectAreApplied() throws IOException {
+    List<List<String>> sequences =
+        List.of(
+            List.of(INCREMENT),
+            List.of("SELECT * FROM t", INCREMENT),
+            List.of("BEGIN", INCREMENT, "COMMIT"),
+            List.of("BEGIN; " + INCREMENT + "; COMMIT"));
+    int expected = 0;
+    for (List<String> statements : sequences) {
+      for (boolean sendsQuit : List.of(true, false)) {
+        sendAndDisconnect(statements, sendsQuit);
+        expected++;
+        assertThat(observer.query("SELECT DISTINCT v FROM t")).startsWith("[<01>" + expected + "]");
+      }
+    }
+    sendAndDisconnect(List.of("BEGIN", INCREMENT), true);
+    assertThat(observer.query("SELECT DISTINCT v FROM t")).startsWith("[<01>" + expected + "]");
+  }
+
+  @Test
+  void cursorOutlivesOtherStatementsOfItsConnection() throws SQLException {
+    String url = cluster.getJdbcUrl(TestCluster.Driver.MYSQL, "a", database);
+    try (Connection connection =
+            DriverManager.getConnection(
+                url + (url.contains("?") ? "&" : "?") + "useCursorFetch=true",
+                "root",
+                cluster.getPassword());
+        PreparedStatement query =
+            connection.prepareStatement("SELECT id, v, REPEAT('x', 20000) FROM t ORDER BY id");
+        Statement update = connection.createStatement()) {
+      query.setFetchSize(30);
+      ResultSet rows = query.executeQuery();
+      assertThat(update.executeUpdate(INCREMENT)).isEqualTo(ROW_COUNT);
+      for (int id = 0; id < ROW_COUNT; id++) {
+        assertThat(rows.next()).isTrue();
+        assertThat(List.of(rows.getInt(1), rows.getInt(2), rows.getString(3).length()))
+            .containsExactly(id, 0, 20_000);
+      }
+      assertThat(rows.next()).isFalse();
+    }
+  }
+
+  @Test
+  void textInAnotherCharacterSetIsRefused() throws IOException {
+    assertThatThrownBy(() -> connect(28)).hasMessageStartingWith("ERROR 1235");
+    try (CommandClient latin1 = connect(8)) {
+      assertThat(latin1.query(UTF8_TEXT)).startsWith("ERROR 1235");
+      assertThat(latin1.query("SET NAMES utf8mb4; " + UTF8_TEXT)).contains("[<01>1]");
+    }
+  }
+
+  private void sendAndDisconnect(List<String> statements, boolean sendsQuit) throws IOException {
+    String id;
+    try (CommandClient client = connect(255)) {
+      id = Integer.toString(client.getConnectionId());
+      client.sendCommands(statements, sendsQuit);
+    }
+    Waiting.waitUntil("the session ends", () -> !observer.query("SHOW PROCESSLIST").contains(id));
+  }
+
+  private CommandClient connect(int collationId) throws IOException {
+    return new CommandClient(cluster.getPort("a"), cluster.getPassword(), database, collationId);
+  }
+}
