@@ -167,7 +167,8 @@ final class RecordingSession implements AutoCloseable {
     try {
       append(sql, appends);
     } catch (SQLException e) {
-      if (!SqlErrors.isRefusal(e) || e.getErrorCode() == Operation.Failure.CONFLICT) {
+      // SQLSTATE class 40 promises instead that the whole transaction was rolled back.
+      if (!SqlErrors.isRefusal(e) || String.valueOf(e.getSQLState()).startsWith("40")) {
         throw e;
       }
       addError(e);

@@ -20,6 +20,7 @@ import io.cellgate.workload.verify.history.Event;
 import io.cellgate.workload.verify.history.History;
 import io.cellgate.workload.verify.history.HistoryFile;
 import io.cellgate.workload.verify.history.Operation;
+import io.cellgate.workload.verify.schema.SchemaWorkload;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -119,6 +120,8 @@ public final class Verification {
         tasks.addAll(createClients(recording, routerIndex));
       }
       tasks.add(() -> rebuildIndexes(recording));
+      SchemaWorkload schemaChanges = new SchemaWorkload(target, seeds.split());
+      tasks.add(() -> schemaChanges.run(recording));
       Tasks.runAll(tasks, List.of());
       // After this, a replica may miss nothing, and commits with an unknown outcome have ended.
       Thread.sleep(RecordingSession.DEFAULT_STALENESS);

@@ -55,6 +55,7 @@ public final class HistoryChecker {
           Anomaly.CLUSTER_FAILURE,
           "at %s s, %s".formatted(failure.timeNanos() / 1_000_000_000, failure.description()));
     }
+    SchemaChecker.checkRounds(history.schemaRounds(), DOCUMENTED_ERROR_CODES, violations);
     Availability availability = new Availability(history);
     availability.checkLimits(limits, violations);
     return new Verdict(violations, availability, readChecker.getMaxStalenessNanos());

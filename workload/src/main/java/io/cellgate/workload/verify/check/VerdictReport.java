@@ -45,6 +45,9 @@ public final class VerdictReport {
         writeCount,
         crossShardCount);
     addLine("Index rebuilds: %d", countSuccesses(history, Operation.Kind.INDEX_REBUILD));
+    addLine(
+        "Completed rounds of schema changes: %s",
+        SchemaChecker.countCompletedRounds(history.schemaRounds()));
     addLine("Exports: %d", countSuccesses(history, Operation.Kind.EXPORT));
     addLine("Errors by code (0 is no response): %s", errorCounts);
     addLine("Stalest replica read: %.3f s", verdict.maxStalenessNanos() / 1e9);

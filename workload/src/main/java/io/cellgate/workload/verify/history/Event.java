@@ -11,10 +11,11 @@ import org.jspecify.annotations.Nullable;
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "event")
 @JsonSubTypes({
   @JsonSubTypes.Type(value = Operation.class, name = "operation"),
+  @JsonSubTypes.Type(value = SchemaRound.class, name = "schema_round"),
   @JsonSubTypes.Type(value = Event.Fault.class, name = "fault"),
   @JsonSubTypes.Type(value = Event.ClusterFailure.class, name = "cluster_failure")
 })
-public sealed interface Event permits Operation, Event.Fault, Event.ClusterFailure {
+public sealed interface Event permits Operation, SchemaRound, Event.Fault, Event.ClusterFailure {
   /**
    * An injected fault, from before its injection until its processes run again.
    *

@@ -6,6 +6,7 @@ import java.util.List;
 public record History(
     Header header,
     List<Operation> operations,
+    List<SchemaRound> schemaRounds,
     List<Event.Fault> faults,
     List<Event.ClusterFailure> clusterFailures) {
   /**

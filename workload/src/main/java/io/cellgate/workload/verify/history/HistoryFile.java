@@ -29,7 +29,7 @@ import java.util.zip.ZipException;
 
 /** A history on disk: gzip-compressed JSON lines, with a versioned header first. Thread-safe. */
 public final class HistoryFile implements AutoCloseable {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
   private static final int BUFFER_BYTES = 1 << 16;
   private static final ObjectMapper MAPPER =
       JsonMapper.builder()
@@ -56,6 +56,10 @@ public final class HistoryFile implements AutoCloseable {
   public synchronized int appendOperation(Operation operation) {
     writeLine(operation);
     return operationCount++;
+  }
+
+  public void appendSchemaRound(SchemaRound round) {
+    writeLine(round);
   }
 
   public void appendFault(Event.Fault fault) {
@@ -85,11 +89,13 @@ public final class HistoryFile implements AutoCloseable {
               MAPPER.treeToValue(firstLine, FirstLine.class).header(),
               new ArrayList<>(),
               new ArrayList<>(),
+              new ArrayList<>(),
               new ArrayList<>());
       MappingIterator<Event> events = MAPPER.readerFor(Event.class).readValues(reader);
       while (events.hasNextValue()) {
         switch (events.nextValue()) {
           case Operation operation -> history.operations().add(operation);
+          case SchemaRound round -> history.schemaRounds().add(round);
           case Event.Fault fault -> history.faults().add(fault);
           case Event.ClusterFailure failure -> history.clusterFailures().add(failure);
         }

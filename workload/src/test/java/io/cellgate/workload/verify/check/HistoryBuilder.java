@@ -133,6 +133,7 @@ final class HistoryBuilder {
     return new History(
         new History.Header(7, 1_000_000, "test", List.of(0, 1)),
         operations,
+        List.of(),
         faults,
         clusterFailures);
   }

@@ -49,7 +49,7 @@ class HistoryFileTest {
     try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(file))) {
       output.write("{\"format_version\": 1}\n".getBytes(UTF_8));
     }
-    assertThatThrownBy(() -> HistoryFile.read(file)).hasMessageContaining("format_version 2");
+    assertThatThrownBy(() -> HistoryFile.read(file)).hasMessageContaining("format_version 3");
     Files.writeString(file, "plain text");
     assertThatThrownBy(() -> HistoryFile.read(file)).hasMessageContaining("not a complete history");
   }

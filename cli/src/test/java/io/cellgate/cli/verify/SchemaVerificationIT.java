@@ -1,0 +1,29 @@
+package io.cellgate.cli.verify;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellgate.cli.harness.TestCluster;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One round of each schema scenario without faults, so that a mutant is caught quickly. */
+class SchemaVerificationIT {
+  @TempDir Path directory;
+
+  @Test
+  void passesEveryScenario() {
+    String output =
+        TestCluster.getShared()
+            .runCommand(
+                "verify",
+                "--no-faults",
+                "--duration=3s",
+                "--rate=100",
+                "--history=" + directory.resolve("history.jsonl.gz"))
+            .requireSuccess();
+
+    assertThat(output)
+        .contains("ADD_COLUMN=1", "DUPLICATES_DURING_BUILD=1", "ALTER_DURING_BUILD=1", "PASSED");
+  }
+}
