@@ -38,6 +38,12 @@ public record Warning(Level level, DatabaseException condition, long rowNumber) 
     return level == Level.WARNING && STRICT_CODES.contains(condition.getCode());
   }
 
+  /** Returns whether MySQL reports this only once for each column of a statement. */
+  boolean isReportedOnce() {
+    return level == Level.WARNING
+        && (condition.hasCode(SqlError.NULL_NOT_ALLOWED) || condition.hasCode(SqlError.NO_DEFAULT));
+  }
+
   void writeTo(ByteWriter writer) {
     condition.writeTo(writer.writeEnum(level));
     writer.writeVarLong(rowNumber);

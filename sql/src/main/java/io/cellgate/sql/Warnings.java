@@ -181,7 +181,16 @@ public final class Warnings {
     strictError = strictError == null ? error : strictError;
   }
 
+  /** Keeps {@code warning}, which is counted already, if there is room. */
   private void retain(Warning warning) {
+    for (int index = 0; warning.isReportedOnce() && index < retained.size(); index++) {
+      Warning earlier = retained.get(index);
+      if (earlier.condition().getMessage().equals(warning.condition().getMessage())) {
+        retained.set(index, warning.rowNumber() < earlier.rowNumber() ? warning : earlier);
+        count--;
+        return;
+      }
+    }
     if (retained.isEmpty()) {
       retained = new ArrayList<>();
     }

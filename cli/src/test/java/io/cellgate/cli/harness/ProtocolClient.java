@@ -28,6 +28,7 @@ public final class ProtocolClient implements AutoCloseable {
   /** LONG_PASSWORD, LONG_FLAG, PROTOCOL_41, TRANSACTIONS, SECURE_CONNECTION and PLUGIN_AUTH. */
   private static final int CAPABILITIES = 1 | 1 << 2 | 1 << 9 | 1 << 13 | 1 << 15 | 1 << 19;
 
+  private static final int FOUND_ROWS = 1 << 1;
   private static final int DEFAULT_COLLATION_ID = 255;
   private static final int COM_QUERY = 0x03;
   private static final int COM_STMT_PREPARE = 0x16;
@@ -58,11 +59,15 @@ public final class ProtocolClient implements AutoCloseable {
       int warningCount) {}
 
   public ProtocolClient(int port, String password) throws IOException {
+    this(port, password, false);
+  }
+
+  public ProtocolClient(int port, String password, boolean reportsFoundRows) throws IOException {
     socket = new Socket(InetAddress.getLoopbackAddress(), port);
     socket.setTcpNoDelay(true);
     socket.setSoTimeout(READ_TIMEOUT_MILLIS);
     input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
-    logIn(password);
+    logIn(password, CAPABILITIES | (reportsFoundRows ? FOUND_ROWS : 0));
   }
 
   /** Runs {@code sql} in the text protocol. */
@@ -102,13 +107,13 @@ public final class ProtocolClient implements AutoCloseable {
     socket.close();
   }
 
-  private void logIn(String password) {
+  private void logIn(String password, int capabilities) {
     ByteBuf greeting = readPacket();
     greeting.skipBytes(greeting.bytesBefore((byte) 0) + 5);
     ByteBuf nonce =
         Unpooled.buffer().writeBytes(greeting, 8).writeBytes(greeting.skipBytes(19), 12);
     byte[] proof = password.isEmpty() ? new byte[0] : computeProof(password, nonce);
-    ByteBuf login = Unpooled.buffer().writeIntLE(CAPABILITIES).writeIntLE(0);
+    ByteBuf login = Unpooled.buffer().writeIntLE(capabilities).writeIntLE(0);
     login.writeByte(DEFAULT_COLLATION_ID).writeZero(23).writeBytes("root\0".getBytes(UTF_8));
     login.writeByte(proof.length).writeBytes(proof);
     writePacket(login.writeBytes("caching_sha2_password\0".getBytes(UTF_8)), 1);

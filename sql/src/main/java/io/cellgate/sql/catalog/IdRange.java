@@ -145,9 +145,11 @@ final class IdRange {
 
   /** Returns a value at or above all that were used when the counter was {@code counter}. */
   long getHighestUsed(IdCounter counter) {
-    return counter.resetVersion() == resetVersion && counter.highestReserved() <= end
-        ? Math.max(used, counter.fence())
-        : counter.highestReserved();
+    if (counter.resetVersion() != resetVersion) {
+      return counter.highestReserved();
+    }
+    long highestReserved = Math.max(counter.highestReserved(), knownCounter);
+    return highestReserved <= end ? Math.max(used, counter.fence()) : highestReserved;
   }
 
   private void advance(Object user, long id) {

@@ -67,7 +67,7 @@ final class InsertOutcome {
     }
     long generatedId = ids == null ? 0 : ids.findFirstGeneratedId(this);
     long insertId = generatedId;
-    if (ids != null && generatedId == 0 && writtenCount > 0) {
+    if (ids != null && generatedId == 0 && writtenCount > 0 && failure == null) {
       Conflict lastConflict = conflictsByIndex.get(rowCount - 1);
       insertId = lastConflict == null ? ids.getId(rowCount - 1) : lastConflict.id();
     }

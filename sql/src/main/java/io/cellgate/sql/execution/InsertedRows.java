@@ -6,6 +6,7 @@ import io.cellgate.sql.plan.Operation;
 import io.cellgate.sql.program.ColumnAssignment;
 import io.cellgate.sql.program.InsertResult;
 import io.cellgate.sql.schema.ColumnDefinition;
+import io.cellgate.sql.type.Assignment;
 import io.cellgate.sql.type.Row;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,9 +21,6 @@ import org.jspecify.annotations.Nullable;
 record InsertedRows(List<@Nullable Object[]> rows, InsertResult.@Nullable Failure failure) {
   static InsertedRows evaluate(Operation.Insert insert, ExecutionContext context) {
     List<ColumnDefinition> columns = insert.program().table().definition().columns();
-    for (int column : insert.columnsWithoutDefault()) {
-      Warnings.raiseWarning(columns.get(column).createNoDefaultError());
-    }
     List<@Nullable Object[]> rows = new ArrayList<>(insert.rows().size());
     for (List<ColumnAssignment> assignments : insert.rows()) {
       Warnings.setRowNumber(rows.size() + 1L);
@@ -33,6 +31,9 @@ record InsertedRows(List<@Nullable Object[]> rows, InsertResult.@Nullable Failur
           values[assignment.column()] =
               convertValue(columns.get(assignment.column()), value, context.environment());
         }
+        if (assignments.size() < values.length) {
+          fillOmittedColumns(columns, values);
+        }
       } catch (DatabaseException e) {
         if (rows.isEmpty() || !InsertResult.isRowError(e)) {
           throw e;
@@ -42,6 +43,17 @@ record InsertedRows(List<@Nullable Object[]> rows, InsertResult.@Nullable Failur
       rows.add(values);
     }
     return new InsertedRows(rows, null);
+  }
+
+  private static void fillOmittedColumns(
+      List<ColumnDefinition> columns, @Nullable Object[] values) {
+    for (int index = 0; index < values.length; index++) {
+      ColumnDefinition column = columns.get(index);
+      if (values[index] == null && !column.hasDefault()) {
+        Warnings.raiseWarning(column.createNoDefaultError());
+        values[index] = Assignment.getImplicitDefault(column.type(), column.name());
+      }
+    }
   }
 
   private static @Nullable Object convertValue(

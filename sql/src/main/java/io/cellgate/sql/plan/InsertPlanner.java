@@ -9,19 +9,15 @@ import io.cellgate.sql.ast.TableSource;
 import io.cellgate.sql.catalog.RowIdColumn;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.ColumnSlot;
-import io.cellgate.sql.expression.Constant;
 import io.cellgate.sql.program.ColumnAssignment;
 import io.cellgate.sql.program.GuardedTable;
 import io.cellgate.sql.program.InsertProgram;
 import io.cellgate.sql.program.RowUpdate;
-import io.cellgate.sql.schema.ColumnDefinition;
-import io.cellgate.sql.type.Assignment;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +28,6 @@ final class InsertPlanner {
   private final GuardedTable table;
   private final int columnCount;
   private final AssignmentBinder assignments;
-  private final Set<Integer> columnsWithoutDefault = new TreeSet<>();
 
   InsertPlanner(Statement.Insert insert, StatementBinder binder) {
     this.insert = insert;
@@ -64,9 +59,7 @@ final class InsertPlanner {
         EncodedProgram.of(
             program.encode(), update == null ? List.of() : update.getExpressions().toList());
     return binder.createPlan(
-        List.of(),
-        Plan.Access.WRITE,
-        new Operation.Insert(program, encodedProgram, rows, List.copyOf(columnsWithoutDefault)));
+        List.of(), Plan.Access.WRITE, new Operation.Insert(program, encodedProgram, rows));
   }
 
   private List<Integer> getInsertedColumns() {
@@ -95,21 +88,11 @@ final class InsertPlanner {
               column, assignments.bindValue(column, values.get(index), this::refuseColumn)));
     }
     for (int column = 0; column < columnCount; column++) {
-      if (!assignedColumns.get(column)) {
-        row.add(new ColumnAssignment(column, bindOmittedColumn(column)));
+      if (!assignedColumns.get(column) && table.definition().columns().get(column).hasDefault()) {
+        row.add(new ColumnAssignment(column, assignments.bindDefault(column)));
       }
     }
     return row;
-  }
-
-  private BoundExpression bindOmittedColumn(int column) {
-    ColumnDefinition definition = table.definition().columns().get(column);
-    if (insert.mode() != Statement.Insert.Mode.IGNORE || definition.hasDefault()) {
-      return assignments.bindDefault(column);
-    }
-    columnsWithoutDefault.add(column);
-    return new Constant(
-        Assignment.getImplicitDefault(definition.type(), definition.name()), definition.type());
   }
 
   private @Nullable BoundExpression refuseColumn(Expression node) {

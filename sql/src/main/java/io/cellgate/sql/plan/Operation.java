@@ -40,16 +40,11 @@ public sealed interface Operation {
       implements Operation {}
 
   /**
-   * INSERT or REPLACE.
-   *
-   * @param rows each assigns every column, in the order of evaluation
-   * @param columnsWithoutDefault those that the statement omits although they need a value
+   * INSERT or REPLACE. Each of {@code rows} assigns, in order, every column that is given or has a
+   * default.
    */
   record Insert(
-      InsertProgram program,
-      EncodedProgram encodedProgram,
-      List<List<ColumnAssignment>> rows,
-      List<Integer> columnsWithoutDefault)
+      InsertProgram program, EncodedProgram encodedProgram, List<List<ColumnAssignment>> rows)
       implements Operation {}
 
   /** An UPDATE or DELETE that changes rows as it finds them. With a limit, it has one shard. */

@@ -1,0 +1,66 @@
+package io.cellgate.sql.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cellgate.sql.program.PageLimits;
+import java.util.NavigableMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The cost of AUTO_INCREMENT values, and a counter that a forced recovery has lost. */
+class IdCounterTest {
+  private static final int SHARD_COUNT = 3;
+
+  private final TestDatabase database = new TestDatabase(SHARD_COUNT, PageLimits.ON_REPLICAS);
+
+  @BeforeEach
+  void createTable() {
+    database.run(
+        "CREATE TABLE t (buyer INT, id INT AUTO_INCREMENT, v INT, PRIMARY KEY (buyer, id))");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO t (buyer) VALUES (1)",
+        "INSERT INTO t VALUES (1, 20, 0)",
+        "INSERT INTO t VALUES (1, 1, 0) ON DUPLICATE KEY UPDATE id = id, v = 1",
+        "UPDATE t SET id = 1, v = 1 WHERE buyer = 1 AND id = 1"
+      })
+  void writeWithinReservedRangeIsOneRequest(String write) {
+    database.run("INSERT INTO t (buyer) VALUES (1)");
+    database.cluster.startRecording();
+    database.run(write);
+    assertThat(database.cluster.getBatches()).hasSize(1);
+    assertThat(database.cluster.getOperations()).doesNotContain("commit");
+  }
+
+  @Test
+  void lostCounterRestartsAboveSurvivingRows() {
+    long tableId = database.catalogCache.getCatalog().findTable("app", "t").id();
+    int counterShard = Math.floorMod(tableId, SHARD_COUNT);
+    NavigableMap<byte[], byte[]> savedEntries = database.cluster.getEntries(counterShard);
+    String rows =
+        IntStream.range(0, 5000)
+            .mapToObj(row -> "(" + row % 50 + ")")
+            .collect(Collectors.joining(", "));
+    database.run("INSERT INTO t (buyer) VALUES " + rows);
+    database.cluster.replaceEntries(counterShard, savedEntries);
+    database.cluster.raiseRecoveryEpoch(counterShard);
+    long highestId = Long.parseLong(database.run("SELECT MAX(id) FROM t").getFirst());
+    assertThat(highestId).isGreaterThan(4000);
+
+    // A router retries this error by itself.
+    assertThatThrownBy(() -> database.run("INSERT INTO t (buyer) VALUES (-1)"))
+        .hasMessageContaining("reset after a forced recovery");
+    database.run("INSERT INTO t (buyer) VALUES (-1)");
+
+    assertThat(database.run("SELECT id FROM t WHERE buyer = -1"))
+        .containsExactly(Long.toString(highestId + 1));
+  }
+}
