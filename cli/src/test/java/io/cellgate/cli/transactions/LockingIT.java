@@ -57,6 +57,17 @@ class LockingIT extends AbstractTransactionIT {
     assertThat(second.run("INSERT INTO t VALUES (15, 1, 0)")).isEqualTo("1");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {READ_COMMITTED, REPEATABLE_READ})
+  void rejectedInsertKeepsASharedLockOnTheDuplicate(String level) throws Exception {
+    first.begin(level);
+    assertThat(first.run("INSERT INTO t VALUES (10, 0, 0)")).isEqualTo("error 1062");
+
+    assertThat(second.run("INSERT IGNORE INTO t VALUES (10, 0, 0)")).isEqualTo("0");
+    assertThat(second.run("SELECT id FROM t WHERE id = 10 FOR UPDATE NOWAIT"))
+        .isEqualTo(NOWAIT_ERROR);
+  }
+
   @Test
   void locksOnAnAbsentKeyAreCompatibleAndTheirInsertsDeadlock() throws Exception {
     first.execute("BEGIN", "SELECT * FROM t WHERE id = 15 FOR UPDATE");

@@ -16,6 +16,7 @@ import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.CatalogReader;
 import io.cellgate.sql.plan.Footprints;
 import io.cellgate.sql.plan.Plan;
+import java.util.Arrays;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -260,7 +261,7 @@ public final class TransactionState {
    */
   boolean failStatement(DatabaseException error, boolean hasSentRows, boolean isClosed) {
     state.raisePosition(getSnapshotPosition());
-    if (!isOpen() || !(isPinned || hasSentRows)) {
+    if (!isOpen() || !(isPinned || hasSentRows || revealsRows(error))) {
       closeSession();
       return !hasSentRows;
     }
@@ -274,6 +275,14 @@ public final class TransactionState {
       }
     }
     return false;
+  }
+
+  /** An error such as a duplicate key is a result, so its locks and snapshot must last. */
+  private boolean revealsRows(DatabaseException error) {
+    return transaction != null
+        && transaction.isActive()
+        && transaction.getPosition() != 0
+        && Arrays.stream(ClusterError.values()).noneMatch(error::hasCode);
   }
 
   /** Notes that the client receives an OK packet. */

@@ -13,6 +13,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.runtime.Callback;
+import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.shard.IsolationLevel;
 import io.cellgate.core.shard.TransactionOptions;
 import io.cellgate.simulation.workload.CounterProgram.Action;
@@ -83,14 +84,16 @@ final class LockingScenarioTest extends Scenario {
     increment("c", 0, 0);
     ScriptedTransaction holder = begin("a", level);
     assertThat(holder.run(SUM_FOR_UPDATE, 0, 0)).isEqualTo("1");
-    ScriptedTransaction waiter = begin("c", level).start(GET_FOR_SHARE, 0, 0);
+    ScriptedTransaction waiter = begin("c", level);
+    assertThat(waiter.run(INCREMENT, 1, 1)).isEqualTo("0");
+    waiter.start(GET_FOR_SHARE, 0, 0);
     runForMillis(100);
     getReplica(1, 0).advanceClock(MILLISECONDS.toNanos(300));
     assertThat(holder.run(INCREMENT, 0, 1)).isEqualTo("0");
     assertThat(holder.commit()).isEqualTo(COMMITTED);
 
     assertThat(waiter.await()).isEqualTo("1");
-    assertThat(waiter.run(SUM, 0, 1)).isEqualTo("1");
+    assertThat(waiter.run(SUM, 0, 1)).isEqualTo("2");
   }
 
   @Test
@@ -171,6 +174,19 @@ final class LockingScenarioTest extends Scenario {
       runForMillis(2000);
     }
 
+    assertThat(reader.run(SUM, 0, 1)).isEqualTo("1");
+  }
+
+  /** The paused router runs the read before it hears of the other shard's clock. */
+  @Test
+  void snapshotCoversAWriteAcknowledgedAboveItsRoutersClock() {
+    Cancellable pause = getRouter("c").pause();
+    ScriptedTransaction reader = begin("c", REPEATABLE_READ).start(SUM, 0, 0);
+    getReplica(1, 0).advanceClock(MILLISECONDS.toNanos(500));
+    increment("b", 0, 1);
+    pause.cancel();
+
+    assertThat(reader.await()).isEqualTo("0");
     assertThat(reader.run(SUM, 0, 1)).isEqualTo("1");
   }
 

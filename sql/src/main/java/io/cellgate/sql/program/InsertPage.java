@@ -80,9 +80,10 @@ final class InsertPage {
     }
     boolean isIdNew = true;
     int deletedCount = 0;
-    for (var duplicate = writer.findDuplicate(row);
+    boolean changesDuplicate = program.update() != null || program.mode() == Mode.REPLACE;
+    for (var duplicate = writer.findDuplicate(row, changesDuplicate);
         duplicate != null;
-        duplicate = writer.findDuplicate(row)) {
+        duplicate = writer.findDuplicate(row, changesDuplicate)) {
       StoredRow existingRow = readRow(duplicate.rowBytes());
       isIdNew &= readId(existingRow) != readId(row);
       if (isGenerated && !isIdNew) {

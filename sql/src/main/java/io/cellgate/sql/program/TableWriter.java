@@ -3,6 +3,8 @@ package io.cellgate.sql.program;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.shard.Locking;
+import io.cellgate.core.shard.LockingReader;
 import io.cellgate.core.shard.ShardView;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.catalog.DuplicateKeyError;
@@ -41,19 +43,34 @@ final class TableWriter {
     return table.indexes().size();
   }
 
-  /** Locks the unique keys of {@code row} up to the first that another row has. */
-  @Nullable Duplicate findDuplicate(Row row) {
+  /**
+   * Locks the unique keys of {@code row} up to the first that another row has. As in InnoDB, the
+   * lock on that row is shared unless the caller {@code changesDuplicate}.
+   */
+  @Nullable Duplicate findDuplicate(Row row, boolean changesDuplicate) {
     for (IndexDefinition index : table.indexes()) {
       byte[] value =
           index.unique() && index.readable()
-              ? view.getForUpdate(Keys.encodeKey(table, index, row))
+              ? lockKey(Keys.encodeKey(table, index, row), changesDuplicate)
               : null;
       if (value != null) {
         return new Duplicate(
-            index, index.isPrimary() ? value : requireNonNull(view.getForUpdate(value)));
+            index, index.isPrimary() ? value : requireNonNull(lockKey(value, changesDuplicate)));
       }
     }
     return null;
+  }
+
+  /** An absent key is always locked exclusively, for its insert. */
+  private byte @Nullable [] lockKey(byte[] key, boolean isExclusive) {
+    if (!isExclusive && view.getLatest(key) != null) {
+      LockingReader reader = view.getLockingReader();
+      byte[] value = reader.get(key, Locking.SHARED);
+      if (value != null && reader.lockRow(key, Locking.SHARED)) {
+        return value;
+      }
+    }
+    return view.getForUpdate(key);
   }
 
   /** Writes a row for which {@link #findDuplicate} returned null. */
