@@ -24,13 +24,8 @@ final class BinaryRowEncoder {
         offset++;
         continue;
       }
-      int lengthByteCount = WireFormat.getLengthByteCount(firstByte);
-      int start = offset + 1 + lengthByteCount;
-      int length =
-          lengthByteCount == 0
-              ? firstByte
-              : (int) WireFormat.getInteger(row, offset + 1, lengthByteCount);
-      offset = start + length;
+      int start = offset + 1 + WireFormat.getLengthByteCount(firstByte);
+      offset = WireFormat.findValueEnd(row, offset);
       writeValue(output, columns.getDefinitions().get(column).type(), row, start, offset);
     }
   }

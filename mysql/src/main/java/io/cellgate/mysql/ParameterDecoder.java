@@ -3,15 +3,25 @@ package io.cellgate.mysql;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.time.DateTimeException;
+import java.time.Duration;
+import java.time.LocalDateTime;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes the parameter values of COM_STMT_EXECUTE; see {@link PreparedStatement#execute}. */
 final class ParameterDecoder {
   private static final int MAX_DECIMAL_LENGTH = 512;
+  private static final int MAX_DATETIME_LENGTH = 26;
+  private static final int MAX_TIME_HOURS = 838;
+  private static final Pattern VALID_CLOCK =
+      Pattern.compile("(\\d{2,3}):([0-5]\\d):([0-5]\\d(?:\\.\\d{6})?)");
 
   private ParameterDecoder() {}
 
@@ -22,9 +32,9 @@ final class ParameterDecoder {
           readInteger(reader, type.getIntegerLength(), isUnsigned);
       case FLOAT -> requireFinite(Float.intBitsToFloat((int) reader.readInteger(Float.BYTES)));
       case DOUBLE -> requireFinite(Double.longBitsToDouble(reader.readInteger(Double.BYTES)));
-      case DATE -> formatDate(readTemporalFields(reader, 11));
-      case DATETIME, TIMESTAMP -> formatDateTime(readTemporalFields(reader, 11));
-      case TIME -> formatTime(readTemporalFields(reader, 12));
+      case DATE -> readDateTime(readTemporalFields(reader, 11), false);
+      case DATETIME, TIMESTAMP -> readDateTime(readTemporalFields(reader, 11), true);
+      case TIME -> readTime(readTemporalFields(reader, 12));
       default -> convertBytes(reader.readLengthEncodedBytes(), type);
     };
   }
@@ -41,7 +51,7 @@ final class ParameterDecoder {
   private static Object readInteger(PayloadReader reader, int length, boolean isUnsigned) {
     long value = reader.readInteger(length);
     if (isUnsigned) {
-      return value >= 0 ? (Object) value : new BigDecimal(Long.toUnsignedString(value));
+      return new BigInteger(Long.toUnsignedString(value));
     }
     int unusedBitCount = Long.SIZE - length * Byte.SIZE;
     return value << unusedBitCount >> unusedBitCount;
@@ -83,18 +93,37 @@ final class ParameterDecoder {
     return new PayloadReader(Arrays.copyOf(reader.readBytes(reader.readByte()), fullLength));
   }
 
-  private static String formatDate(PayloadReader fields) {
-    return String.format(
-        Locale.ROOT, "%04d-%02d-%02d", fields.readInteger(2), fields.readByte(), fields.readByte());
+  /** A date that does not exist becomes text, which the statement handles as it does a literal. */
+  private static Object readDateTime(PayloadReader fields, boolean hasTime) {
+    String text =
+        String.format(
+            Locale.ROOT,
+            "%04d-%02d-%02d",
+            fields.readInteger(2),
+            fields.readByte(),
+            fields.readByte());
+    text += hasTime ? " " + formatClock(fields, 0) : "";
+    try {
+      LocalDateTime dateTime =
+          LocalDateTime.parse(hasTime ? text.replace(' ', 'T') : text + "T00:00");
+      if (dateTime.getYear() == 0 || text.length() > MAX_DATETIME_LENGTH) {
+        return text;
+      }
+      return hasTime ? dateTime : dateTime.toLocalDate();
+    } catch (DateTimeException _) {
+      return text;
+    }
   }
 
-  private static String formatDateTime(PayloadReader fields) {
-    return formatDate(fields) + " " + formatClock(fields, 0);
-  }
-
-  private static String formatTime(PayloadReader fields) {
-    String sign = fields.readByte() == 0 ? "" : "-";
-    return sign + formatClock(fields, fields.readInteger(4));
+  private static Object readTime(PayloadReader fields) {
+    boolean isNegative = fields.readByte() != 0;
+    String text = formatClock(fields, fields.readInteger(4));
+    Matcher clock = VALID_CLOCK.matcher(text);
+    if (!clock.matches() || Integer.parseInt(clock.group(1)) > MAX_TIME_HOURS) {
+      return (isNegative ? "-" : "") + text;
+    }
+    Duration time = Duration.parse(clock.replaceFirst("PT$1H$2M$3S"));
+    return isNegative ? time.negated() : time;
   }
 
   private static String formatClock(PayloadReader fields, long dayCount) {

@@ -9,8 +9,8 @@ public interface PreparedStatement {
   /**
    * Runs the statement and answers through {@link ResponseWriter}.
    *
-   * @param parameters each null, Long, Double, BigDecimal, String or byte[]; dates and times are
-   *     strings, as they are in the text protocol
+   * @param parameters each null, Long, BigInteger if unsigned, Double, BigDecimal, String, byte[],
+   *     LocalDate, LocalDateTime or Duration
    */
   void execute(@Nullable Object[] parameters);
 }

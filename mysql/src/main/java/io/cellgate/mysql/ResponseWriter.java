@@ -195,7 +195,7 @@ public final class ResponseWriter {
     if (isBinary) {
       BinaryRowEncoder.writeRow(output, columns, row, offset);
     } else {
-      output.writeBytes(row, offset, length);
+      TextRowEncoder.writeRow(output, columns, row, offset, length);
     }
     packets.endPacket();
   }

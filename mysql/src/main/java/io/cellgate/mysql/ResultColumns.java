@@ -11,9 +11,12 @@ public final class ResultColumns {
 
   private final List<ColumnDefinition> definitions;
   private final byte[] packets;
+  private final int lastFloatIndex;
 
   public ResultColumns(List<ColumnDefinition> columns) {
     definitions = List.copyOf(columns);
+    lastFloatIndex =
+        columns.stream().map(ColumnDefinition::type).toList().lastIndexOf(FieldType.FLOAT);
     ByteBuf output = Unpooled.buffer();
     for (ColumnDefinition column : columns) {
       int start = output.writerIndex();
@@ -30,6 +33,11 @@ public final class ResultColumns {
 
   List<ColumnDefinition> getDefinitions() {
     return definitions;
+  }
+
+  /** Returns -1 if no column is a FLOAT. */
+  int getLastFloatIndex() {
+    return lastFloatIndex;
   }
 
   /** Returns one packet per column, without sequence ids. */

@@ -59,4 +59,15 @@ final class WireFormat {
   static void writeTerminated(ByteBuf output, String text) {
     output.writeBytes(text.getBytes(UTF_8)).writeByte(0);
   }
+
+  /** Returns the offset after the length-encoded string or NULL at {@code offset}. */
+  static int findValueEnd(byte[] row, int offset) {
+    int firstByte = row[offset] & 0xFF;
+    if (firstByte == NULL_MARKER) {
+      return offset + 1;
+    }
+    int lengthByteCount = getLengthByteCount(firstByte);
+    long length = lengthByteCount == 0 ? firstByte : getInteger(row, offset + 1, lengthByteCount);
+    return offset + 1 + lengthByteCount + (int) length;
+  }
 }

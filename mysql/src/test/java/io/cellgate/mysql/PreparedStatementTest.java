@@ -3,6 +3,9 @@ package io.cellgate.mysql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.time.Duration;
+import java.time.LocalDateTime;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -32,11 +35,11 @@ class PreparedStatementTest {
     assertThat(executeStatement("80 01" + types + values))
         .containsExactly(
             -1L,
-            new BigDecimal("18446744073709551615"),
+            new BigInteger("18446744073709551615"),
             1.5,
             new BigDecimal("1.50"),
-            "2024-02-29 23:59:58.000001",
-            "-51:04:05",
+            LocalDateTime.of(2024, 2, 29, 23, 59, 58, 1000),
+            Duration.parse("-PT51H4M5S"),
             "é",
             null);
   }

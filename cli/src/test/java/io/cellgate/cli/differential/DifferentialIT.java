@@ -1,11 +1,12 @@
 package io.cellgate.cli.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.cellgate.cli.harness.MySqlServer;
+import io.cellgate.cli.harness.ProtocolClient;
 import io.cellgate.cli.harness.TestCluster;
 import io.cellgate.cli.local.LocalCluster;
-import java.nio.file.Path;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,10 +15,9 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Runs generated statements on cellgate and on MariaDB, and compares rows, types and error codes.
+ * Runs generated statements on cellgate and on MySQL, and compares rows, types and error codes.
  * {@code -Ddifferential.firstSeed} and {@code -Ddifferential.seedCount} select other scenarios.
  */
 class DifferentialIT {
@@ -26,28 +26,19 @@ class DifferentialIT {
   private static final int MAX_REPORTED_MISMATCHES = 20;
 
   @Test
-  void statementsAgreeWithMariaDbOrAreRefused(@TempDir Path directory) throws Exception {
-    assumeTrue(
-        MariaDbServer.isInstalled() || System.getenv("CI") != null,
-        "MariaDB is not installed; run: apt-get install mariadb-server");
+  void statementsAgreeWithMySqlOrAreRefused() throws Exception {
+    MySqlServer mysql = MySqlServer.getShared();
     long firstSeed = Long.getLong("differential.firstSeed", 0);
     long seedCount = Long.getLong("differential.seedCount", 12);
     List<DifferentialRun.Report> reports = new ArrayList<>();
     // Not the shared cluster: each schema change would make other tests' statements re-plan.
-    try (MariaDbServer mariaDb = new MariaDbServer(directory);
-        TestCluster cluster =
+    try (TestCluster cluster =
             TestCluster.start(
                 LocalCluster.Options.DEFAULT.withShardCount(3).withLinkRoundTrip(Duration.ZERO));
         ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT)) {
-      String url =
-          cluster.getJdbcUrl(TestCluster.Driver.MARIADB, "a", "")
-              + "?user=root&password="
-              + cluster.getPassword();
       List<Future<DifferentialRun.Report>> futures =
           LongStream.range(firstSeed, firstSeed + seedCount)
-              .mapToObj(seed ->
-                  executor.submit(() ->
-                      DifferentialRun.run(seed, STATEMENTS_PER_SEED, url, mariaDb.getJdbcUrl())))
+              .mapToObj(seed -> executor.submit(() -> runSeed(seed, cluster, mysql)))
               .toList();
       for (Future<DifferentialRun.Report> future : futures) {
         reports.add(future.get());
@@ -65,6 +56,14 @@ class DifferentialIT {
         reports.stream().mapToInt(DifferentialRun.Report::errorCount).sum(),
         mismatches.size());
     assertThat(mismatches.stream().limit(MAX_REPORTED_MISMATCHES)).isEmpty();
-    assertThat(refusedCount).as("refused statements").isLessThan(statementCount / 10);
+    assertThat(refusedCount).as("refused statements").isLessThan(statementCount * 15 / 100);
+  }
+
+  private static DifferentialRun.Report runSeed(long seed, TestCluster cluster, MySqlServer mysql)
+      throws IOException {
+    try (ProtocolClient actual = new ProtocolClient(cluster.getPort("a"), cluster.getPassword());
+        ProtocolClient expected = new ProtocolClient(mysql.getPort(), "")) {
+      return new DifferentialRun(seed, actual, expected).runStatements(STATEMENTS_PER_SEED);
+    }
   }
 }

@@ -1,25 +1,18 @@
 package io.cellgate.cli.differential;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import io.cellgate.cli.differential.GeneratedStatement.Kind;
-import java.sql.Connection;
-import java.sql.DriverManager;
-import java.sql.SQLException;
+import io.cellgate.cli.harness.ProtocolClient;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
 
-/** Runs the schema, data and statements of one seed on cellgate and on MariaDB. */
+/** Runs the schema, data and statements of one seed on cellgate and on MySQL. */
 final class DifferentialRun {
-  private static final String DRIVER_OPTIONS =
-      "&sslMode=disable&allowPublicKeyRetrieval=true&useServerPrepStmts=true&cachePrepStmts=false&useAffectedRows=true&tinyInt1isBit=false";
-
   private final long seed;
   private final Random random;
-  private final Connection cellgate;
-  private final Connection mariaDb;
+  private final ProtocolClient cellgate;
+  private final ProtocolClient mysql;
   private final List<String> definitions = new ArrayList<>();
   private final List<String> mismatches = new ArrayList<>();
   private int statementCount;
@@ -29,22 +22,14 @@ final class DifferentialRun {
   /** Statements are counted once; {@code errorCount} is that of equal errors on both servers. */
   record Report(int statementCount, int errorCount, int refusedCount, List<String> mismatches) {}
 
-  private DifferentialRun(long seed, Connection cellgate, Connection mariaDb) {
+  DifferentialRun(long seed, ProtocolClient cellgate, ProtocolClient mysql) {
     this.seed = seed;
     this.random = new Random(new SplittableRandom(seed).nextLong());
     this.cellgate = cellgate;
-    this.mariaDb = mariaDb;
+    this.mysql = mysql;
   }
 
-  static Report run(long seed, int statementCount, String cellgateUrl, String mariaDbUrl)
-      throws SQLException {
-    try (Connection cellgate = DriverManager.getConnection(cellgateUrl + DRIVER_OPTIONS);
-        Connection mariaDb = DriverManager.getConnection(mariaDbUrl + DRIVER_OPTIONS)) {
-      return new DifferentialRun(seed, cellgate, mariaDb).runStatements(statementCount);
-    }
-  }
-
-  private Report runStatements(int targetCount) {
+  Report runStatements(int targetCount) {
     String database = "differential_" + seed;
     defineSchema(
         new ExpressionGenerator(random, List.of()).expand("SET NAMES utf8mb4 COLLATE {collation}"));
@@ -71,11 +56,11 @@ final class DifferentialRun {
     for (Table table : tables) {
       definitions.add(schema.generateCreateTable(table));
       defineSchema(definitions.getLast());
-      compareWrite(table, new WriteGenerator(random, table).generateInsert("REPLACE", 30));
-      // MariaDB scans instead, so that it checks cellgate's index access by another method.
+      defineSchema(new WriteGenerator(random, table).generateInsert("REPLACE", 30));
+      // MySQL scans instead, so that it checks cellgate's index access by another method.
       for (int indexNumber = 0; indexNumber < 3; indexNumber++) {
         definitions.add(schema.generateCreateIndex(table, indexNumber));
-        requireSuccess(cellgate, definitions.getLast());
+        cellgate.requireSuccess(definitions.getLast());
       }
     }
     return tables;
@@ -83,34 +68,35 @@ final class DifferentialRun {
 
   /** Returns whether {@code table} still has the same rows on both servers. */
   private boolean compareWrite(Table table, String sql) {
-    compareOutcomes(new GeneratedStatement(sql, Kind.WRITE));
-    String select = "SELECT * FROM " + table.name();
+    ClientRequest write = compareOutcomes(new GeneratedStatement(sql, Kind.WRITE));
+    ClientRequest select = ClientRequest.ofText("SELECT * FROM " + table.name());
     return checkAgreement(
-        "table contents after " + sql,
-        Outcome.execute(cellgate, select, Kind.UNORDERED_ROWS, false),
-        Outcome.execute(mariaDb, select, Kind.UNORDERED_ROWS, false));
+        "table contents after " + write,
+        Outcome.execute(cellgate, select, Kind.UNORDERED_ROWS),
+        Outcome.execute(mysql, select, Kind.UNORDERED_ROWS));
   }
 
-  private void compareOutcomes(GeneratedStatement statement) {
+  private ClientRequest compareOutcomes(GeneratedStatement statement) {
     statementCount++;
-    boolean prepared = random.nextInt(4) == 0;
-    Outcome actual = Outcome.execute(cellgate, statement.sql(), statement.kind(), prepared);
+    ClientRequest request =
+        random.nextInt(3) == 0
+            ? ClientRequest.ofPrepared(statement.sql(), random)
+            : ClientRequest.ofText(statement.sql());
+    Outcome actual = Outcome.execute(cellgate, request, statement.kind());
     if (actual.isRefused()) {
       refusedCount++;
-      return;
-    }
-    Outcome expected =
-        Outcome.execute(mariaDb, translateStatement(statement.sql()), statement.kind(), prepared);
-    if (checkAgreement((prepared ? "prepared " : "") + statement.sql(), actual, expected)
+    } else if (checkAgreement(
+            request.toString(), actual, Outcome.execute(mysql, request, statement.kind()))
         && actual.errorCode() != 0) {
       errorCount++;
     }
+    return request;
   }
 
   private boolean checkAgreement(String description, Outcome actual, Outcome expected) {
     if (!actual.agreesWith(expected)) {
       mismatches.add(
-          "seed %d: %s%n  cellgate: %s%n  MariaDB:  %s%n  schema: %s%n"
+          "seed %d: %s%n  cellgate: %s%n  MySQL:    %s%n  schema: %s%n"
               .formatted(
                   seed,
                   description,
@@ -122,23 +108,7 @@ final class DifferentialRun {
   }
 
   private void defineSchema(String sql) {
-    requireSuccess(cellgate, sql);
-    requireSuccess(mariaDb, translateStatement(sql));
-  }
-
-  private static void requireSuccess(Connection connection, String sql) {
-    assertThat(Outcome.execute(connection, sql, Kind.WRITE, false).message()).as(sql).isEmpty();
-  }
-
-  /**
-   * MariaDB has other names for MySQL 8's collations. Its index lookups round their operands (k =
-   * -0.5 finds k = -1), so a neutral XOR makes it evaluate conditions row by row. COALESCE keeps
-   * MIN and MAX off indexes too, which order an ENUM by member index instead of as a string.
-   */
-  private static String translateStatement(String sql) {
-    return sql.replaceAll(" WHERE | OR | ON (?=a\\.)", "$0 0 XOR ")
-        .replaceAll("(MIN|MAX)\\(([\\w.]+)\\)", "$1(COALESCE($2))")
-        .replace("utf8mb4_0900_ai_ci", MariaDbServer.DEFAULT_COLLATION)
-        .replace("utf8mb4_0900_bin", "utf8mb4_nopad_bin");
+    cellgate.requireSuccess(sql);
+    mysql.requireSuccess(sql);
   }
 }

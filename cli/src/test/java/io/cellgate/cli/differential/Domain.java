@@ -15,7 +15,7 @@ enum Domain {
       ({integer} + {integer})|({integer} - {integer})|({integer} * {count})|(- {integer})
       ({integer} DIV {divisor})|({integer} % {divisor})|({decimal} DIV {divisor})|ABS({integer})
       SIGN({number})|CAST({decimal} AS SIGNED)|CAST({integer} AS SIGNED)
-      ROUND({integer}, {scale})|CAST(ROUND({integer}, -1) AS SIGNED)
+      ROUND({integer}, {digits})|TRUNCATE({integer}, {digits})|FLOOR({decimal})|CEILING({decimal})
       CHAR_LENGTH({any})|LENGTH({any})|LOCATE({ascii}, {ascii})|INSTR({ascii}, {ascii})
       LOCATE({ascii}, {ascii}, {count})|YEAR({date})|MONTH({date})|DAY({date})|QUARTER({date})
       DAYOFWEEK({date})|WEEKDAY({date})|DAYOFYEAR({date})|HOUR({date})|MINUTE({time})|SECOND({time})
@@ -36,16 +36,17 @@ enum Domain {
       "99999.5|99999999.995|1e3|'1.005'|'abc'|'1.5x'|123456789012345678901.5",
       """
       ({decimal} + {decimal})|({decimal} - {integer})|({decimal} * {decimal})|(- {decimal})
-      ({integer} / {divisor})|({decimal} / {divisor})|(ABS({decimal}) % {divisor})|ABS({decimal})
+      ({integer} / {divisor})|({decimal} / {divisor})|({decimal} % {divisor})|ABS({decimal})
       ROUND({decimal}, {digits})|TRUNCATE({decimal}, {digits})|CAST({number} AS DECIMAL(40,3))
+      UNIX_TIMESTAMP({date})|UNIX_TIMESTAMP({date_text})
       """),
   DOUBLE(
       "DOUBLE|FLOAT",
-      "0e0|1e0|0.5e0|2.5e0|-1.5e0|0.125e0|1024e0|-3e0",
-      "'2.5'|'abc'|1.25|7",
+      "0e0|1e0|0.5e0|2.5e0|-1.5e0|0.125e0|1024e0|-3e0|0.1e0|1234.5678e0",
+      "'2.5'|'abc'|1.25|7|1e15|123456789012345678e0|0.00000000000000012345e0|16777217",
       """
       ({double} + {number})|({double} * {integer})|({double} / {divisor})|({double} % {divisor})
-      (- {double})|ABS({double})|SQRT({integer})
+      (- {double})|ABS({double})|SQRT({integer})|ROUND({double}, {digits})|FLOOR({double})|CAST({number} AS FLOAT)
       POW({count}, 2)|CAST({integer} AS DOUBLE)|({numeric_text} + {integer})
       """),
   STRING(
@@ -90,6 +91,7 @@ enum Domain {
       "JSON",
       """
       '{"a": 1, "b": [1, 2.5, "x"]}'|'[1, {"a": "é"}, null]'|'"text"'|'{"a": {"b": true}}'|'[]'|'7'
+      '{"b": 1e2, "a": 1.10, "b": [-0.0, 1e15, 18446744073709551616]}'
       """,
       "'[1]'",
       "JSON_EXTRACT({json}, {json_path})");

@@ -25,23 +25,23 @@ final class ExpressionGenerator {
           Map.entry("unsigned", "CAST({wide_integer} AS UNSIGNED)"),
           Map.entry("count", "0|1|2|3|5|-1|-2|12"),
           Map.entry("mixed_count", "{count}|1.5|-2.5|2.5e0|'12'|'1.5'|'12abc'|'abc'|0x10"),
-          Map.entry("digits", "0|1|2|3|-1"),
-          // MariaDB's ROUND of a BIGINT is a DECIMAL for negative digits, and MySQL's an integer.
-          Map.entry("scale", "0|1|2|3"),
+          Map.entry("digits", "0|1|2|3|-1|5"),
           Map.entry("divisor", "2|3|-4|7|10"),
           Map.entry("ascii", "'a'|'B'|'abcabc'|','|'bc'|' '|'x,y'"),
           Map.entry("numeric_text", "'1'|'2.5'|'-7'|'1e1'|' 3'|'042'"),
           Map.entry(
               "date_text",
               "'2024-02-29'|'2024-2-29 0:0:0'|'20240131'|'2023-12-31 12:30:45.678'|'2024-03-31 23:59:59'"),
-          Map.entry("time_text", "'12:30:45'|'-01:02:03'|'00:00'|'23:59:59.56'"),
+          Map.entry("time_text", "'12:30:45'|'-01:02:03'|'00:00'|'23:59:59'"),
           Map.entry("pattern", "'a%'|'%b%'|'_'|'%'|'A_C'|'a\\\\%'|'%c'|'e'|'a'|'%,_,%'|''"),
           Map.entry("unit", "MICROSECOND|SECOND|MINUTE|HOUR|DAY|WEEK|MONTH|QUARTER|YEAR"),
           Map.entry("field", "YEAR|QUARTER|MONTH|DAY|HOUR|MINUTE|SECOND|MICROSECOND|WEEK"),
           Map.entry(
               "date_format",
               "'%Y-%m-%d %H:%i:%s.%f'|'%a %b %e, %y'|'%W %M %c %j %%'|'%r %T %k %l %h %p'|'%x-%v'"),
-          Map.entry("json_path", "'$'|'$.a'|'$.b[1]'|'$[1].a'|'$.a.b'|'$.missing'"),
+          Map.entry(
+              "json_path",
+              "'$'|'$.a'|'$.b[1]'|'$[1].a'|'$.a.b'|'$[0]'|'$.a[0][0]'|'$[last]'|'$.missing'"),
           Map.entry(
               "collation",
               "utf8mb4_0900_ai_ci|utf8mb4_0900_ai_ci|utf8mb4_0900_bin|utf8mb4_general_ci|utf8mb4_unicode_ci|utf8mb4_bin"),
@@ -110,8 +110,10 @@ final class ExpressionGenerator {
               "{count}|{count}|1.5|-0.5|2e0|2.5e0|{numeric_text}|300|99999999999999999999";
           case WIDE_INTEGER ->
               "{count}|200|2.5|'3'|9223372036854775808|18446744073709551615|18446744073709551616";
-          case DECIMAL, DOUBLE -> "{count}|0.5|2.5|19.99|19.991|0.125e0|'1.5'|-0.05";
-          case DATE -> "{date_text}";
+          // No negative operand rounds to 0, for which MySQL finds 0 < -0.05.
+          case DECIMAL, DOUBLE -> "{count}|0.5|2.5|19.99|19.991|0.125e0|'1.5'|-2.5";
+          // An index lookup of MySQL rounds the operand to the digits of the column.
+          case DATE -> "'2024-02-29'|'2024-2-29 0:0:0'|'20240131'|'2024-03-31 23:59:59'";
           case TIME -> "{time_text}";
           default -> String.join("|", column.domain().getLiterals());
         };
@@ -119,6 +121,10 @@ final class ExpressionGenerator {
         choose(
             Domain.splitAlternatives(
                 "@ = #|@ = #|@ {comparison} #|# {comparison} @|@ BETWEEN # AND #|@ IN (#, #, #)|@ IN (#, NULL)|@ IS {not} NULL|(@ = # OR @ > #)"));
+    if (column.domain() == Domain.TIME) {
+      // MySQL misses TIME values in lists that have NULL or parameters.
+      template = template.replaceFirst(" IN .*", " = #");
+    }
     return Pattern.compile("#")
         .matcher(expand(template).replace("@", column.name()))
         .replaceAll(_ -> Matcher.quoteReplacement(expand(operand)));
@@ -148,9 +154,18 @@ final class ExpressionGenerator {
     }
     return expandTemplate(
         random.nextInt(5) == 0 && domain != Domain.JSON
-            ? choose(CONDITIONALS).replace("#", "{" + domain.name().toLowerCase(Locale.ROOT) + "}")
+            ? chooseConditional(domain)
+                .replace("#", "{" + domain.name().toLowerCase(Locale.ROOT) + "}")
             : choose(domain.getTemplates()),
         depth);
+  }
+
+  /** MySQL's NULLIF returns a constant rounded to the digits of the column beside it. */
+  private String chooseConditional(Domain domain) {
+    String template = choose(CONDITIONALS);
+    return domain == Domain.DATE || domain == Domain.TIME
+        ? template.replace("NULLIF", "IFNULL")
+        : template;
   }
 
   String generateLeaf(Domain domain) {

@@ -6,6 +6,8 @@ record GeneratedStatement(String sql, Kind kind) {
     WRITE,
     ORDERED_ROWS,
     UNORDERED_ROWS,
+    /** Unordered rows of one operation, which every plan evaluates, so its warnings are defined. */
+    SINGLE_OPERATION,
     /** Unordered rows, in which any of several strings that compare equal may stand for a group. */
     GROUPS
   }

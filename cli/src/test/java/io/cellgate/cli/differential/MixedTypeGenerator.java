@@ -8,17 +8,15 @@ import java.util.regex.Matcher;
 
 /** Generates one operation on operands of arbitrary types, to check the implicit conversions. */
 final class MixedTypeGenerator {
-  /** Placeholders that stand for syntax, and JSON documents, which only MySQL validates. */
+  /** Placeholders that stand for syntax, or for values whose size decides that of the result. */
   private static final Set<String> FIXED_PLACEHOLDERS =
-      Set.of(
-          "unit", "field", "comparison", "not", "json", "json_path", "date_format", "mixed_count");
+      Set.of("unit", "field", "comparison", "not", "json_path", "date_format", "mixed_count");
 
   private static final List<Domain> DOMAINS = List.of(Domain.values());
   private static final List<String> OPERATIONS =
       ExpressionGenerator.getOperations()
-          // MariaDB's Unix times end in 2038, and its times at 838:59:59.999999.
-          .filter(template -> !template.matches("(FROM_UNIXTIME|TIMEDIFF).*"))
-          .map(MixedTypeGenerator::avoidKnownDifferences)
+          .map(template ->
+              template.replaceFirst("((REPEAT|SPACE|PAD).*)\\{count}", "$1{mixed_count}"))
           .toList();
 
   private final Random random;
@@ -26,26 +24,13 @@ final class MixedTypeGenerator {
 
   MixedTypeGenerator(Random random, List<Column> columns) {
     this.random = random;
-    // In arithmetic, an ENUM is a DOUBLE in MySQL and an integer in MariaDB.
-    List<Column> operands =
-        columns.stream()
-            .map(column ->
-                column.isEnum()
-                    ? new Column("CONCAT(" + column.name() + ")", Domain.STRING, "TEXT", true)
-                    : column)
-            .toList();
-    expressions = new ExpressionGenerator(random, operands);
+    expressions = new ExpressionGenerator(random, columns);
   }
 
   /** Returns the operation and then its operands, so that a mismatch shows their values. */
   String generateSelectList() {
     List<String> items = new ArrayList<>();
     String template = expressions.choose(OPERATIONS);
-    // Both servers' FIELD compares integers as signed, so -1 equals 2^64 - 1.
-    List<Domain> domains =
-        DOMAINS.stream()
-            .filter(domain -> domain != Domain.WIDE_INTEGER || !template.startsWith("FIELD"))
-            .toList();
     String operation =
         ExpressionGenerator.PLACEHOLDER
             .matcher(template)
@@ -53,7 +38,12 @@ final class MixedTypeGenerator {
               if (FIXED_PLACEHOLDERS.contains(match.group(1)) || random.nextInt(4) == 0) {
                 return Matcher.quoteReplacement(expressions.expandPlaceholder(match.group(1), 0));
               }
-              items.add(generateOperand(domains));
+              // MySQL's COALESCE overwrites the text of a date literal with that of other operands.
+              String operand = generateOperand();
+              items.add(
+                  template.matches(".*(COALESCE|IFNULL|NULLIF).*")
+                      ? operand.replaceFirst("^(DATE|TIMESTAMP|TIME) ", "")
+                      : operand);
               return Matcher.quoteReplacement(items.getLast());
             });
     items.addFirst(operation);
@@ -61,30 +51,9 @@ final class MixedTypeGenerator {
   }
 
   String generateOperand() {
-    return generateOperand(DOMAINS);
-  }
-
-  private String generateOperand(List<Domain> domains) {
-    Domain domain = expressions.choose(domains);
-    // In MariaDB, only the 0x form of a hexadecimal literal is a number.
+    Domain domain = expressions.choose(DOMAINS);
     return random.nextInt(5) == 0
-        ? expressions.choose(domain.getBoundaryLiterals()).replaceFirst("^x'.*", "0x7A")
+        ? expressions.choose(domain.getBoundaryLiterals())
         : expressions.generateLeaf(domain);
-  }
-
-  /** Replaces the operands for which MariaDB has a defect, or differs from MySQL. */
-  private static String avoidKnownDifferences(String template) {
-    return template
-        // It returns NULL for a result that is too long, and wraps a large count around.
-        .replaceFirst(
-            "((REPEAT|SPACE|PAD|_INDEX|<<|>>|INTERVAL|TIMESTAMPADD).*)\\{count}", "$1{mixed_count}")
-        // It pads a number in latin1.
-        .replace("'é'", "'.'")
-        // It ignores a NULL replacement.
-        .replaceFirst("^(REPLACE.*)\\{ascii}", "$1'x'")
-        // It prints another number of fractional digits when the date is a string.
-        .replaceFirst(".*(INTERVAL|TIMESTAMPADD).*", "CAST($0 AS DATETIME(6))")
-        // It widens an integer that overflows when rounded.
-        .replaceFirst("\\{digits}|\\{scale}|(?<=, )-1(?=\\) AS)", "1");
   }
 }

@@ -1,56 +1,51 @@
 package io.cellgate.cli.differential;
 
 import io.cellgate.cli.differential.GeneratedStatement.Kind;
-import java.math.BigDecimal;
-import java.math.MathContext;
-import java.math.RoundingMode;
-import java.sql.Connection;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
-import java.sql.ResultSetMetaData;
-import java.sql.SQLException;
-import java.sql.Statement;
-import java.sql.Types;
+import io.cellgate.cli.harness.ProtocolClient;
+import io.cellgate.cli.harness.ProtocolClient.Response;
+import io.cellgate.mysql.ColumnDefinition;
 import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * What a server answered, in a form that is equal for equivalent answers.
  *
  * @param errorCode 0 on success
  * @param rows for a write, the affected row count
+ * @param warningCodes empty unless the statement is of {@link Kind#SINGLE_OPERATION}
  */
-record Outcome(int errorCode, String message, List<String> columnTypes, List<String> rows) {
+record Outcome(
+    int errorCode,
+    String message,
+    List<String> columnTypes,
+    List<String> rows,
+    List<String> warningCodes) {
   private static final int UNSUPPORTED = 1235;
-  private static final Pattern OPERAND_LITERAL =
-      Pattern.compile("(?<=[=<>] )(-?\\d{1,18}(\\.\\d+)?(e0)?|'(?<text>[^'\\\\]*)')(?=[ )]|$)");
+  private static final String DEPRECATED_DELIMITER = "4096";
 
-  /** MySQL's limit on the scale of a DECIMAL. MariaDB's is 38. */
-  private static final int MAX_SCALE = 30;
-
-  /** Runs {@code sql} in the binary protocol if {@code prepared}, else in the text protocol. */
-  static Outcome execute(Connection connection, String sql, Kind kind, boolean prepared) {
-    try (Statement statement =
-        prepared ? prepareWithParameters(connection, sql) : connection.createStatement()) {
-      statement.setEscapeProcessing(false);
-      boolean hasRows =
-          prepared ? ((PreparedStatement) statement).execute() : statement.execute(sql);
-      return hasRows
-          ? readResult(statement.getResultSet(), kind)
-          : new Outcome(0, "", List.of(), List.of(Integer.toString(statement.getUpdateCount())));
-    } catch (SQLException exception) {
-      return new Outcome(
-          exception.getErrorCode() == 0 ? -1 : exception.getErrorCode(),
-          exception.getMessage(),
-          List.of(),
-          List.of());
+  static Outcome execute(ProtocolClient client, ClientRequest request, Kind kind) {
+    Response response = request.send(client);
+    if (response.errorCode() != 0 || response.columns().isEmpty()) {
+      List<String> rowCount = List.of(Long.toString(response.affectedRows()));
+      return new Outcome(response.errorCode(), response.message(), List.of(), rowCount, List.of());
     }
+    List<String> rows = new ArrayList<>();
+    response.rows().forEach(row -> rows.add(formatRow(row, kind)));
+    if (kind != Kind.ORDERED_ROWS) {
+      Collections.sort(rows);
+    }
+    return new Outcome(
+        0,
+        "",
+        response.columns().stream().map(column -> describeType(column, kind)).toList(),
+        rows,
+        kind == Kind.SINGLE_OPERATION && response.warningCount() > 0 && !rows.isEmpty()
+            ? readWarningCodes(client)
+            : List.of());
   }
 
   boolean isRefused() {
@@ -60,7 +55,8 @@ record Outcome(int errorCode, String message, List<String> columnTypes, List<Str
   boolean agreesWith(Outcome other) {
     return errorCode == other.errorCode
         && columnTypes.equals(other.columnTypes)
-        && rows.equals(other.rows);
+        && rows.equals(other.rows)
+        && warningCodes.equals(other.warningCodes);
   }
 
   /** Describes this outcome, leaving out the rows that {@code other} also has. */
@@ -69,111 +65,82 @@ record Outcome(int errorCode, String message, List<String> columnTypes, List<Str
     other.rows.forEach(ownRows::remove);
     return errorCode != 0
         ? "error " + errorCode + " " + message
-        : "%s %d rows, of which these differ: %s"
-            .formatted(columnTypes, rows.size(), ownRows.stream().limit(3).toList());
+        : "%s, warnings %s, %d rows, of which these differ: %s"
+            .formatted(columnTypes, warningCodes, rows.size(), ownRows.stream().limit(3).toList());
   }
 
-  /** Sends the literals that follow a comparison or assignment as typed parameters. */
-  private static PreparedStatement prepareWithParameters(Connection connection, String sql)
-      throws SQLException {
-    PreparedStatement statement =
-        connection.prepareStatement(OPERAND_LITERAL.matcher(sql).replaceAll("?"));
-    Matcher literal = OPERAND_LITERAL.matcher(sql);
-    for (int index = 1; literal.find(); index++) {
-      if (literal.group("text") != null) {
-        statement.setString(index, literal.group("text"));
-      } else if (literal.group().contains("e")) {
-        statement.setDouble(index, Double.parseDouble(literal.group()));
-      } else if (literal.group().contains(".")) {
-        statement.setBigDecimal(index, new BigDecimal(literal.group()));
-      } else {
-        statement.setLong(index, Long.parseLong(literal.group()));
-      }
-    }
-    return statement;
+  /** How often a server evaluates an expression, and so repeats a warning, depends on its plan. */
+  private static List<String> readWarningCodes(ProtocolClient client) {
+    return client.requireSuccess("SHOW WARNINGS").rows().stream()
+        .map(warning -> warning.get(1))
+        .filter(code -> !code.equals(DEPRECATED_DELIMITER))
+        // MySQL reports some malformed decimals with both codes.
+        .map(code -> code.replace("1366", "1292"))
+        .distinct()
+        .sorted()
+        .toList();
   }
 
-  private static Outcome readResult(ResultSet result, Kind kind) throws SQLException {
-    ResultSetMetaData metadata = result.getMetaData();
-    List<String> types = new ArrayList<>();
-    for (int column = 1; column <= metadata.getColumnCount(); column++) {
-      String type = describeType(metadata, column);
-      types.add(kind == Kind.GROUPS && type.equals("float") ? "double" : type);
+  /**
+   * Describes what drivers choose a value's class by. The width of a computed value is left out, as
+   * is that of an integer that MySQL may have passed through a temporary table, which narrows it.
+   */
+  private static String describeType(ColumnDefinition column, Kind kind) {
+    boolean isExact = kind == Kind.SINGLE_OPERATION || kind == Kind.UNORDERED_ROWS;
+    String sign = (column.flags() & ColumnDefinition.UNSIGNED_FLAG) != 0 ? " UNSIGNED" : "";
+    boolean isBinary = column.collationId() == ColumnDefinition.BINARY_COLLATION_ID;
+    String type =
+        switch (column.type()) {
+          case TINY, SHORT, INT24, LONG, LONGLONG ->
+              (isExact ? column.type().name() : "INTEGER") + sign;
+          case YEAR -> isExact ? "YEAR" : "INTEGER" + sign;
+          case DECIMAL, TIME, DATETIME, TIMESTAMP -> column.type() + "(" + column.decimals() + ")";
+          case ENUM, VAR_STRING, STRING, TINY_BLOB, BLOB, MEDIUM_BLOB, LONG_BLOB ->
+              isBinary ? "BYTES" : "TEXT";
+          default -> column.type().name();
+        };
+    if (!isExact || column.originalTable().isEmpty()) {
+      return type;
     }
-    List<String> rows = new ArrayList<>();
-    while (result.next()) {
-      List<String> values = new ArrayList<>();
-      for (int column = 1; column <= types.size(); column++) {
-        values.add(
-            result.getObject(column) == null
-                ? "NULL"
-                : readValue(result, column, types.get(column - 1), kind));
-      }
-      rows.add(String.join("|", values));
-    }
-    if (kind != Kind.ORDERED_ROWS) {
-      Collections.sort(rows);
-    }
-    return new Outcome(0, "", types, rows);
+    int comparedFlags =
+        ColumnDefinition.NOT_NULL_FLAG
+            | ColumnDefinition.PRIMARY_KEY_FLAG
+            | ColumnDefinition.BLOB_FLAG
+            | ColumnDefinition.UNSIGNED_FLAG
+            | ColumnDefinition.BINARY_FLAG
+            | ColumnDefinition.ENUM_FLAG;
+    return "%s %s length %d flags %x"
+        .formatted(type, column.type(), column.length(), column.flags() & comparedFlags);
   }
 
-  /** Widths are left out: servers derive different, sufficient ones for computed values. */
-  private static String describeType(ResultSetMetaData metadata, int column) throws SQLException {
-    int scale = metadata.getScale(column);
-    return switch (metadata.getColumnType(column)) {
-      case Types.BOOLEAN, Types.BIT, Types.TINYINT, Types.SMALLINT, Types.INTEGER, Types.BIGINT ->
-          "exact(0)";
-      case Types.DECIMAL -> "exact(" + Math.min(scale, MAX_SCALE) + ")";
-      case Types.REAL -> "float";
-      case Types.DOUBLE -> "double";
-      case Types.CHAR, Types.VARCHAR, Types.LONGVARCHAR, Types.CLOB -> "string";
-      case Types.BINARY, Types.VARBINARY, Types.LONGVARBINARY, Types.BLOB -> "bytes";
-      default ->
-          metadata.getColumnTypeName(column).replace("TIMESTAMP", "DATETIME") + "(" + scale + ")";
+  private static String formatRow(List<String> row, Kind kind) {
+    return row.stream()
+        .map(value -> value == null ? "NULL" : "'" + normalizeValue(value, kind) + "'")
+        .collect(Collectors.joining("|"));
+  }
+
+  /**
+   * Whether a decimal has all the zeros of its scale depends on whether MySQL sorted it in a table.
+   */
+  private static String normalizeValue(String value, Kind kind) {
+    return switch (kind) {
+      case WRITE, UNORDERED_ROWS, SINGLE_OPERATION -> value;
+      case ORDERED_ROWS -> removeFractionZeros(value);
+      case GROUPS -> foldValue(removeFractionZeros(value));
     };
   }
 
-  private static String readValue(ResultSet result, int column, String type, Kind kind)
-      throws SQLException {
-    return switch (type) {
-      case "bytes" -> "0x" + HexFormat.of().formatHex(result.getBytes(column));
-      // In a group, MariaDB reports some FLOAT results as DOUBLE.
-      case "double" ->
-          kind == Kind.GROUPS
-              ? roundToSixDigits(result.getDouble(column))
-              : Double.toString(result.getDouble(column) + 0.0);
-      // MariaDB prints 6 digits of a FLOAT, and cellgate all that are needed to restore it.
-      case "float" -> roundToSixDigits(result.getFloat(column));
-
-      case "string" ->
-          "'"
-              + (kind == Kind.GROUPS
-                  ? foldString(result.getString(column))
-                  : result.getString(column))
-              + "'";
-      default -> type.startsWith("exact") ? readDecimal(result, column) : result.getString(column);
-    };
+  private static String removeFractionZeros(String value) {
+    return value.matches("-?\\d+\\.\\d+") ? value.replaceFirst("\\.?0*$", "") : value;
   }
 
-  /** Parsing drops the sign of the -0.00 that MariaDB's % can return. */
-  private static String readDecimal(ResultSet result, int column) throws SQLException {
-    BigDecimal value = result.getBigDecimal(column);
-    return value.setScale(Math.min(value.scale(), MAX_SCALE), RoundingMode.HALF_UP).toPlainString();
-  }
-
-  private static String roundToSixDigits(double value) {
-    return new BigDecimal(value)
-        .round(new MathContext(6, RoundingMode.HALF_EVEN))
-        .stripTrailingZeros()
-        .toString();
-  }
-
-  /** Maps strings that any collation finds equal to one form. Unicode collations ignore NUL. */
-  private static String foldString(String text) {
+  /** Maps values that compare equal, in any collation, to one form. Unicode ignores NUL. */
+  private static String foldValue(String text) {
     return Normalizer.normalize(text, Normalizer.Form.NFD)
         .toLowerCase(Locale.ROOT)
         .replaceAll("[\\p{M}\\x00]", "")
         .replaceAll(" +$", "")
+        .replaceAll("^-(?=0$)", "")
         .replaceAll("[sß]+", "s");
   }
 }

@@ -26,7 +26,7 @@ final class QueryGenerator {
             ? generateJoin()
             : new Source(table.name(), table.columns(), table.getPrimaryKey());
     ExpressionGenerator expressions = new ExpressionGenerator(random, source.columns());
-    return switch (random.nextInt(13)) {
+    return switch (random.nextInt(16)) {
       case 0, 1, 2 -> generateAggregation(source, expressions);
       case 3 -> generateRiskyQuery(source, expressions);
       case 4 ->
@@ -37,13 +37,9 @@ final class QueryGenerator {
                       source.sql(),
                       generateWhere(random, expressions)),
               Kind.GROUPS);
-      case 5 ->
-          new GeneratedStatement(
-              "SELECT %s FROM %s"
-                  .formatted(
-                      new MixedTypeGenerator(random, source.columns()).generateSelectList(),
-                      source.sql()),
-              Kind.UNORDERED_ROWS);
+      case 5, 6, 7, 8 ->
+          createOperation(
+              new MixedTypeGenerator(random, source.columns()).generateSelectList(), source);
       default -> generateSelect(source, expressions);
     };
   }
@@ -96,7 +92,7 @@ final class QueryGenerator {
                 """
                 COUNT(*)|COUNT({any})|COUNT(DISTINCT {any})|SUM({integer})|SUM({wide_integer})|SUM(ROUND({decimal}, 3))
                 SUM(DISTINCT {integer})|AVG({integer} + 10000000)|AVG(ROUND({decimal}, 2))|AVG(DISTINCT {integer} % 10)|SUM(FLOOR({double} * 8))
-                MIN({any})|MAX({any})|MAX({bytes})|MIN({double})|COUNT(*) * 2 + MAX({integer})
+                MIN({any})|MAX({any})|MAX({bytes})|MIN({double} + 0e0)|COUNT(*) * 2 + MAX({integer})
                 COALESCE(SUM({integer} * 1.5), 0)|SUM({integer}) / COUNT(*)
                 """));
     String from = " FROM " + source.sql() + generateWhere(random, expressions);
@@ -131,8 +127,15 @@ final class QueryGenerator {
             ROUND(LN({number}), 6)|ROUND(LOG10({number}), 6)|ROUND(EXP({count}), 6)
             SOUNDEX({string})|(SELECT 1)|{string} REGEXP 'a'
             """);
+    return createOperation(item.replace("@", extreme), source);
+  }
+
+  /** Servers may skip different operands of a condition, and with them their warnings. */
+  private static GeneratedStatement createOperation(String selectList, Source source) {
+    boolean skipsOperands = selectList.matches(".*(IF\\(|IFNULL|CASE | IN |BETWEEN| AND | OR ).*");
     return new GeneratedStatement(
-        "SELECT " + item.replace("@", extreme) + " FROM " + source.sql(), Kind.UNORDERED_ROWS);
+        "SELECT " + selectList + " FROM " + source.sql(),
+        skipsOperands ? Kind.UNORDERED_ROWS : Kind.SINGLE_OPERATION);
   }
 
   private Source generateJoin() {

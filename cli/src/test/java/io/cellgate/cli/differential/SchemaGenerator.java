@@ -86,10 +86,7 @@ final class SchemaGenerator {
   }
 
   private Column generateColumn(String name, Domain domain, boolean nullable) {
-    String type = templates.choose(domain.getColumnTypes());
-    // MariaDB's CHAR columns have known defects under NO PAD collations.
-    boolean needsPadding = type.startsWith("CHAR") && stringCollation.contains("0900");
-    return new Column(name, domain, needsPadding ? "VAR" + type : type, nullable);
+    return new Column(name, domain, templates.choose(domain.getColumnTypes()), nullable);
   }
 
   private Column chooseIndexColumn(Table table) {

@@ -95,23 +95,25 @@ final class WriteGenerator {
   }
 
   private String generateBoundaryLiteral(Column column) {
-    // MariaDB stores the current time when NULL is assigned to TIMESTAMP NOT NULL.
-    return random.nextInt(8) == 0 && !column.type().equals("TIMESTAMP")
+    return random.nextInt(8) == 0
         ? "NULL"
         : expressions.choose(column.domain().getBoundaryLiterals());
   }
 
   private String generateValueExpression(Column column) {
     String value = expressions.generateExpression(column.domain());
-    return column.type().equals("TIMESTAMP")
+    if (column.isEnum()) {
+      return "CONCAT(" + value + ")";
+    }
+    // For NULL from a JSON function in a NOT NULL column, MySQL reports truncated data.
+    return column.domain() == Domain.JSON && !column.nullable()
         ? "IFNULL(" + value + ", " + column.name() + ")"
         : value;
   }
 
-  /** MariaDB's JSON is text, and it stores the current time for NULL in a TIMESTAMP. */
+  /** MySQL does not read a CHAR column's digits as the index of an ENUM member. */
   private String generateMixedValue(Column column) {
-    return column.domain() == Domain.JSON
-            || (column.type().equals("TIMESTAMP") && !column.nullable())
+    return column.domain() == Domain.JSON || column.isEnum()
         ? generateValidLiteral(column)
         : new MixedTypeGenerator(random, table.columns()).generateOperand();
   }

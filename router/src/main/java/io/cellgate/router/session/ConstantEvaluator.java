@@ -4,6 +4,7 @@ import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.expression.Binder;
 import io.cellgate.sql.expression.Constant;
+import io.cellgate.sql.expression.ParameterSignature;
 import io.cellgate.sql.expression.Scope;
 import io.cellgate.sql.expression.SessionValue;
 import io.cellgate.sql.type.Collation;
@@ -28,7 +29,8 @@ public final class ConstantEvaluator implements Scope {
   @Override
   public @Nullable Constant resolve(Expression node) {
     return switch (node) {
-      case Expression.Parameter(int index) -> createConstant(parameters[index]);
+      case Expression.Parameter(int index) ->
+          createConstant(ParameterSignature.toValue(parameters[index]));
       case Expression.SystemVariable _, Expression.UserVariable _ ->
           createConstant(state.readVariable(node));
       case Expression.Column column ->

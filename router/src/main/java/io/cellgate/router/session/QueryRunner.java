@@ -245,7 +245,9 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
   private Execution createExecution() {
     Catalog catalog = transaction.getCatalog();
     catalogGeneration = catalog.getGeneration();
-    CompiledPlan compiled = requireNonNull(template).getPlan(catalog, parameters, state);
+    StatementTemplate.BoundPlan bound =
+        requireNonNull(template).bindPlan(catalog, parameters, state);
+    CompiledPlan compiled = bound.compiled();
     plan = compiled.plan();
     catalogChecks.checkUsedTables(plan);
     columns = compiled.columns();
@@ -254,7 +256,7 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
         access == Plan.Access.ROUTER ? null : transaction.beginStatement(compiled.plan(), catalog);
     usesShards = session != null;
     boolean commits = usesShards && transaction.isCommittedByStatement();
-    ExecutionContext context = new ExecutionContext(state, session, commits, parameters);
+    ExecutionContext context = new ExecutionContext(state, session, commits, bound.values());
     return Execution.create(compiled.plan(), context, this, this);
   }
 

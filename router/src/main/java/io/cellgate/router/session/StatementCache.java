@@ -40,7 +40,7 @@ final class StatementCache {
     }
     ParsedStatement parsed =
         new ParsedStatement(normalized.parse(), normalized.getParameters().size(), null);
-    StatementTemplate template = new StatementTemplate(parsed, database);
+    StatementTemplate template = StatementTemplate.ofNormalized(parsed, database);
     if (shape != null) {
       entries.put(new Key(shape, database), new Entry(template, shape.getLength()));
     }

@@ -3,6 +3,9 @@ package io.cellgate.router.session;
 import io.cellgate.mysql.ResultColumns;
 import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.catalog.Catalog;
+import io.cellgate.sql.expression.BoundExpression;
+import io.cellgate.sql.expression.ParameterSignature;
+import io.cellgate.sql.expression.ParameterSlot;
 import io.cellgate.sql.metadata.MetadataQueries;
 import io.cellgate.sql.parser.ParsedStatement;
 import io.cellgate.sql.plan.Plan;
@@ -10,14 +13,13 @@ import io.cellgate.sql.plan.PlanContext;
 import io.cellgate.sql.plan.Planner;
 import io.cellgate.sql.type.Collation;
 import io.cellgate.sql.type.SqlType;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A parsed statement without its parameter values, and its plans for the latest catalog: one for
- * each combination of parameter types and connection collation. Thread-safe; two loops can at worst
+ * each combination of parameter types and session settings. Thread-safe; two loops can at worst
  * plan it twice.
  */
 final class StatementTemplate {
@@ -29,13 +31,17 @@ final class StatementTemplate {
       ResultColumns columns,
       long catalogGeneration,
       Collation connectionCollation,
-      byte[] typeCodes) {
-    boolean matches(Catalog catalog, Collation collation, @Nullable Object[] parameters) {
-      if (catalogGeneration != catalog.getGeneration() || connectionCollation != collation) {
-        return false;
-      }
-      for (int index = 0; index < typeCodes.length; index++) {
-        if (typeCodes[index] != SqlType.getValueTypeCode(parameters[index])) {
+      boolean requiresFullGroupBy,
+      List<BoundExpression> parameters) {
+    boolean isValidFor(Catalog catalog, SessionState state) {
+      return catalogGeneration == catalog.getGeneration()
+          && connectionCollation == state.getStatementCollation()
+          && requiresFullGroupBy == state.getSettings().requiresFullGroupBy;
+    }
+
+    boolean hasTypesOf(@Nullable Object[] literals) {
+      for (int index = 0; index < literals.length; index++) {
+        if (!parameters.get(index).type().equals(SqlType.ofValue(literals[index]))) {
           return false;
         }
       }
@@ -43,17 +49,37 @@ final class StatementTemplate {
     }
   }
 
+  /** A plan, and the parameter values converted to its types. */
+  record BoundPlan(CompiledPlan compiled, @Nullable Object[] values) {}
+
+  private record CachedSignature(ParameterSignature signature, long catalogGeneration) {}
+
   private final ParsedStatement parsed;
   private final @Nullable String database;
   private final boolean isMetadataQuery;
+
+  /** Whether the parameters are literals, which have their own types, instead of placeholders. */
+  private final boolean isNormalized;
+
+  private volatile @Nullable CachedSignature cachedSignature;
 
   /** Newest first. The list is replaced, never modified. */
   private volatile List<CompiledPlan> plans = List.of();
 
   StatementTemplate(ParsedStatement parsed, @Nullable String database) {
+    this(parsed, database, false);
+  }
+
+  private StatementTemplate(
+      ParsedStatement parsed, @Nullable String database, boolean isNormalized) {
+    this.isNormalized = isNormalized;
     this.parsed = parsed;
     this.database = database;
     this.isMetadataQuery = MetadataQueries.isMetadataQuery(parsed.statement(), database);
+  }
+
+  static StatementTemplate ofNormalized(ParsedStatement parsed, @Nullable String database) {
+    return new StatementTemplate(parsed, database, true);
   }
 
   static StatementTemplate of(Statement statement) {
@@ -84,13 +110,30 @@ final class StatementTemplate {
   }
 
   CompiledPlan getPlan(Catalog catalog, @Nullable Object[] parameters, SessionState state) {
+    return bindPlan(catalog, parameters, state).compiled();
+  }
+
+  BoundPlan bindPlan(Catalog catalog, @Nullable Object[] parameters, SessionState state) {
+    ParameterSignature.Binding binding =
+        isNormalized || parameters.length == 0
+            ? null
+            : getSignature(catalog, parameters.length, state).bindValues(parameters);
+    @Nullable Object[] values = binding == null ? parameters : binding.values();
     List<CompiledPlan> cachedPlans = plans;
     for (int index = 0; index < cachedPlans.size(); index++) {
-      if (cachedPlans.get(index).matches(catalog, state.getStatementCollation(), parameters)) {
-        return cachedPlans.get(index);
+      CompiledPlan cached = cachedPlans.get(index);
+      if (cached.isValidFor(catalog, state)
+          && (binding == null
+              ? cached.hasTypesOf(values)
+              : cached.parameters().equals(binding.expressions()))) {
+        return new BoundPlan(cached, values);
       }
     }
-    CompiledPlan compiled = createPlan(catalog, parameters, state);
+    CompiledPlan compiled =
+        createPlan(
+            catalog,
+            binding == null ? ParameterSlot.ofValues(values) : binding.expressions(),
+            state);
     if (compiled.plan().isCacheable() && !isMetadataQuery) {
       // The plan of a long snapshot's older catalog must not evict those of other connections.
       plans =
@@ -99,26 +142,52 @@ final class StatementTemplate {
               .limit(MAX_PLANS)
               .toList();
     }
-    return compiled;
+    return new BoundPlan(compiled, values);
+  }
+
+  private ParameterSignature getSignature(Catalog catalog, int parameterCount, SessionState state) {
+    CachedSignature cached = cachedSignature;
+    if (cached == null || cached.catalogGeneration() != catalog.getGeneration()) {
+      PlanContext context =
+          createContext(catalog, ParameterSlot.ofValues(new Object[parameterCount]), state);
+      cached =
+          new CachedSignature(
+              Planner.deriveSignature(rewriteStatement(catalog, state), context),
+              catalog.getGeneration());
+      cachedSignature = cached;
+    }
+    return cached.signature();
   }
 
   private CompiledPlan createPlan(
-      Catalog catalog, @Nullable Object[] parameters, SessionState state) {
-    List<SqlType> types = new ArrayList<>();
-    byte[] typeCodes = new byte[parameters.length];
-    for (int index = 0; index < parameters.length; index++) {
-      types.add(SqlType.ofValue(parameters[index]));
-      typeCodes[index] = SqlType.getValueTypeCode(parameters[index]);
-    }
-    Statement statement =
-        isMetadataQuery
-            ? MetadataQueries.rewrite(getStatement(), catalog, database, state.getUser())
-            : getStatement();
-    Collation collation = state.getStatementCollation();
-    Plan plan =
-        Planner.createPlan(statement, new PlanContext(catalog, database, types, collation, state));
+      Catalog catalog, List<BoundExpression> parameters, SessionState state) {
+    PlanContext context = createContext(catalog, parameters, state);
+    Plan plan = Planner.createPlan(rewriteStatement(catalog, state), context);
     state.server.counters.createdPlans.increment();
-    ResultColumns columns = new ResultColumns(WireColumns.describeColumns(plan.getColumns()));
-    return new CompiledPlan(plan, columns, catalog.getGeneration(), collation, typeCodes);
+    return new CompiledPlan(
+        plan,
+        new ResultColumns(WireColumns.describeColumns(plan.getColumns())),
+        catalog.getGeneration(),
+        context.connectionCollation(),
+        context.requiresFullGroupBy(),
+        parameters);
+  }
+
+  private PlanContext createContext(
+      Catalog catalog, List<BoundExpression> parameters, SessionState state) {
+
+    return new PlanContext(
+        catalog,
+        database,
+        parameters,
+        state.getStatementCollation(),
+        state.getSettings().requiresFullGroupBy,
+        state);
+  }
+
+  private Statement rewriteStatement(Catalog catalog, SessionState state) {
+    return isMetadataQuery
+        ? MetadataQueries.rewrite(getStatement(), catalog, database, state.getUser())
+        : getStatement();
   }
 }

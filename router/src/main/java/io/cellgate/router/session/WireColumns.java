@@ -33,7 +33,7 @@ final class WireColumns {
             ? ColumnDefinition.TEXT_COLLATION_ID
             : ColumnDefinition.BINARY_COLLATION_ID,
         getDisplayLength(type),
-        getFieldType(type.kind()),
+        type.equals(SqlType.YEAR) ? FieldType.YEAR : getFieldType(type.kind()),
         getTypeFlags(type)
             | (column.nullable() ? 0 : ColumnDefinition.NOT_NULL_FLAG)
             | (origin == null ? 0 : getKeyFlags(origin)),
@@ -70,10 +70,10 @@ final class WireColumns {
     return switch (type.kind()) {
       case NULL -> 0;
       case TINYINT -> type.length() == 1 ? 1 : 3 + signLength;
-      case SMALLINT -> 5 + signLength;
+      case SMALLINT -> type.length() > 0 ? type.length() : 5 + signLength;
       case MEDIUMINT -> 8 + signLength;
       case INT -> 10 + signLength;
-      case BIGINT -> 20;
+      case BIGINT -> type.length() > 0 ? type.length() : 20;
       case BIT -> type.getBitCount();
       case DECIMAL -> type.length() + pointLength + signLength;
       case FLOAT -> 12;
@@ -90,11 +90,11 @@ final class WireColumns {
   }
 
   private static int getTypeFlags(SqlType type) {
+    int binaryFlag = type.collation().isCaseSensitive() ? ColumnDefinition.BINARY_FLAG : 0;
     return switch (type.kind()) {
-      case TEXT, JSON -> ColumnDefinition.BLOB_FLAG;
-      case BLOB -> ColumnDefinition.BLOB_FLAG | ColumnDefinition.BINARY_FLAG;
-      case BINARY, VARBINARY, DATE, TIME, DATETIME, TIMESTAMP -> ColumnDefinition.BINARY_FLAG;
-      case ENUM -> ColumnDefinition.ENUM_FLAG;
+      case TEXT, BLOB, JSON -> ColumnDefinition.BLOB_FLAG | binaryFlag;
+      case CHAR, VARCHAR, BINARY, VARBINARY, DATE, TIME, DATETIME, TIMESTAMP -> binaryFlag;
+      case ENUM -> ColumnDefinition.ENUM_FLAG | binaryFlag;
       default -> type.unsigned() ? ColumnDefinition.UNSIGNED_FLAG : 0;
     };
   }

@@ -27,6 +27,7 @@ public final class SessionSettings {
   public final boolean readsPrimaries;
   public final Recency replicaRecency;
   public final boolean keepsZeroAutoIncrement;
+  public final boolean requiresFullGroupBy;
   public final long maxStalenessNanos;
   public final long lockWaitTimeoutNanos;
   public final long selectTimeoutNanos;
@@ -57,6 +58,8 @@ public final class SessionSettings {
             : Recency.ROUTER_WRITES;
     keepsZeroAutoIncrement =
         getText(SystemVariables.SQL_MODE).contains(VariableValues.NO_AUTO_VALUE_ON_ZERO);
+    requiresFullGroupBy =
+        getText(SystemVariables.SQL_MODE).contains(VariableValues.ONLY_FULL_GROUP_BY);
     maxStalenessNanos = VariableValues.parseDurationNanos(getText(SystemVariables.MAX_STALENESS));
     lockWaitTimeoutNanos = SECONDS.toNanos(getLong(SystemVariables.LOCK_WAIT_TIMEOUT));
     selectTimeoutNanos = MILLISECONDS.toNanos(getLong(SystemVariables.MAX_EXECUTION_TIME));

@@ -24,9 +24,10 @@ import org.jspecify.annotations.Nullable;
 /** Validates the values of system variables. */
 final class VariableValues {
   static final String DEFAULT_SQL_MODE =
-      "STRICT_TRANS_TABLES,NO_ZERO_IN_DATE,NO_ZERO_DATE,ERROR_FOR_DIVISION_BY_ZERO,"
+      "ONLY_FULL_GROUP_BY,STRICT_TRANS_TABLES,NO_ZERO_IN_DATE,NO_ZERO_DATE,ERROR_FOR_DIVISION_BY_ZERO,"
           + "NO_ENGINE_SUBSTITUTION";
   static final String NO_AUTO_VALUE_ON_ZERO = "NO_AUTO_VALUE_ON_ZERO";
+  static final String ONLY_FULL_GROUP_BY = "ONLY_FULL_GROUP_BY";
 
   /** In the order in which MySQL prints them. */
   private static final List<String> TRADITIONAL_MODES =
@@ -43,10 +44,7 @@ final class VariableValues {
   private static final List<String> SQL_MODES =
       Stream.concat(
               Stream.of(
-                  "IGNORE_SPACE",
-                  "ONLY_FULL_GROUP_BY",
-                  NO_AUTO_VALUE_ON_ZERO,
-                  "NO_AUTO_CREATE_USER"),
+                  "IGNORE_SPACE", ONLY_FULL_GROUP_BY, NO_AUTO_VALUE_ON_ZERO, "NO_AUTO_CREATE_USER"),
               TRADITIONAL_MODES.stream())
           .toList();
 

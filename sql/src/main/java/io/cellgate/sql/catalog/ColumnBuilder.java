@@ -128,7 +128,7 @@ final class ColumnBuilder {
       }
       defaultKind = DefaultKind.CURRENT_TIMESTAMP;
     } else {
-      BoundExpression constant = new Binder(CONSTANT_SCOPE, true).bindAssignment(expression, type);
+      BoundExpression constant = new Binder(CONSTANT_SCOPE).bindAssignment(expression, type);
       try {
         defaultValue = build().convertValue(constant.evaluate(Row.EMPTY, new Object[0]));
       } catch (DatabaseException error) {

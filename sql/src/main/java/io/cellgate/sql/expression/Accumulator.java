@@ -8,6 +8,7 @@ import io.cellgate.sql.ast.Expression.AggregateFunction;
 import io.cellgate.sql.schema.Keys;
 import io.cellgate.sql.type.Numbers;
 import io.cellgate.sql.type.Row;
+import io.cellgate.sql.type.SqlType;
 import io.cellgate.sql.type.TypeKind;
 import io.cellgate.sql.type.Values;
 import java.math.BigDecimal;
@@ -126,6 +127,9 @@ public final class Accumulator {
   }
 
   private int compareValues(Object left, Object right) {
-    return Values.compareOperands(aggregate.argument().type(), left, right);
+    SqlType type = aggregate.argument().type();
+    return aggregate.ordersByIndex()
+        ? Values.compare(type, left, right)
+        : Values.compareOperands(type, left, right);
   }
 }

@@ -9,8 +9,20 @@ import io.cellgate.sql.ast.Literal;
 import io.cellgate.sql.type.SqlType;
 import io.cellgate.sql.type.TypeKind;
 
-/** An aggregate call. COUNT(*) counts a constant. */
-public record Aggregate(AggregateFunction function, boolean distinct, BoundExpression argument) {
+/**
+ * An aggregate call. COUNT(*) counts a constant.
+ *
+ * @param ordersByIndex whether MIN and MAX order an ENUM as an index does, not as strings
+ */
+public record Aggregate(
+    AggregateFunction function, boolean distinct, BoundExpression argument, boolean ordersByIndex) {
+  /** MySQL gives a sum this many more digits than its argument. */
+  private static final int SUM_DIGIT_INCREMENT = 22;
+
+  Aggregate(AggregateFunction function, boolean distinct, BoundExpression argument) {
+    this(function, distinct, argument, false);
+  }
+
   /** Binds {@code node}, whose argument is in the scope of {@code argumentBinder}. */
   public static Aggregate bind(Expression.Aggregate node, Binder argumentBinder) {
     Expression syntax = node.argument() == null ? Literal.ofLong(1) : node.argument();
@@ -24,7 +36,23 @@ public record Aggregate(AggregateFunction function, boolean distinct, BoundExpre
     if (argument.type().kind() == TypeKind.JSON && (isExtreme || node.distinct())) {
       throw SqlError.unsupported("MIN, MAX and DISTINCT on JSON values");
     }
-    return new Aggregate(node.function(), node.distinct() && !isExtreme, argument);
+    Aggregate aggregate = new Aggregate(node.function(), node.distinct() && !isExtreme, argument);
+    return aggregate.distinct ? aggregate.withRoundedArgument() : aggregate;
+  }
+
+  public Aggregate withIndexOrder() {
+    return new Aggregate(function, distinct, argument, true);
+  }
+
+  /** Returns this aggregate of values without the digits that a quotient has beyond its scale. */
+  public Aggregate withRoundedArgument() {
+    return argument instanceof Call && argument.type().kind() == TypeKind.DECIMAL
+        ? new Aggregate(
+            function,
+            distinct,
+            Call.of(Operator.ROUND_TO_SCALE, argument.type(), argument),
+            ordersByIndex)
+        : this;
   }
 
   public SqlType getType() {
@@ -34,9 +62,23 @@ public record Aggregate(AggregateFunction function, boolean distinct, BoundExpre
             + (function == AggregateFunction.AVG ? Arithmetic.DIVISION_SCALE_INCREMENT : 0);
     return switch (function) {
       case COUNT -> SqlType.BIGINT;
-      case SUM, AVG -> type.getFamily().isExactNumber() ? SqlType.ofDecimal(scale) : SqlType.DOUBLE;
-      case MIN, MAX -> type;
+      case SUM, AVG ->
+          type.getFamily().isExactNumber()
+              ? getDecimalType(scale, function == AggregateFunction.SUM ? SUM_DIGIT_INCREMENT : 0)
+              : SqlType.DOUBLE;
+      case MIN, MAX ->
+          switch (type.kind()) {
+            case DECIMAL -> getDecimalType(scale, 0);
+            case ENUM -> SqlType.ofString(type.collation());
+            default -> type;
+          };
     };
+  }
+
+  private SqlType getDecimalType(int scale, int addedDigitCount) {
+    int boundedScale = Math.min(scale, SqlType.MAX_SCALE);
+    int precision = IntegerDigits.count(argument) + addedDigitCount + boundedScale;
+    return SqlType.of(TypeKind.DECIMAL, Math.min(precision, SqlType.MAX_PRECISION), boundedScale);
   }
 
   public Accumulator createAccumulator() {
@@ -45,12 +87,14 @@ public record Aggregate(AggregateFunction function, boolean distinct, BoundExpre
 
   public void writeTo(ByteWriter writer) {
     argument.writeTo(writer.writeEnum(function).writeBoolean(distinct));
+    writer.writeBoolean(ordersByIndex);
   }
 
   public static Aggregate readFrom(ByteReader reader) {
     return new Aggregate(
         reader.readEnum(AggregateFunction.values()),
         reader.readBoolean(),
-        BoundExpression.readFrom(reader));
+        BoundExpression.readFrom(reader),
+        reader.readBoolean());
   }
 }

@@ -2,6 +2,7 @@ package io.cellgate.sql.expression;
 
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.SqlError;
+import io.cellgate.sql.Warnings;
 import io.cellgate.sql.type.Numbers;
 import io.cellgate.sql.type.SqlType;
 import io.cellgate.sql.type.TypeKind;
@@ -42,7 +43,7 @@ final class Arithmetic {
   }
 
   static @Nullable Object divide(Call call, Object[] values) {
-    if (!Values.isTrue(values[1])) {
+    if (!checkDivisor(values[1])) {
       return null;
     }
     return call.type().kind() == TypeKind.DOUBLE
@@ -63,7 +64,7 @@ final class Arithmetic {
   }
 
   static @Nullable Object divideToInteger(Call call, Object[] values) {
-    return Values.isTrue(values[1])
+    return checkDivisor(values[1])
         ? checkRange(
             call,
             Numbers.toDecimal(values[0]).divide(Numbers.toDecimal(values[1]), 0, RoundingMode.DOWN))
@@ -71,7 +72,7 @@ final class Arithmetic {
   }
 
   static @Nullable Object getRemainder(Call call, Object[] values) {
-    return Values.isTrue(values[1])
+    return checkDivisor(values[1])
         ? computeResult(
             call,
             values,
@@ -81,21 +82,19 @@ final class Arithmetic {
         : null;
   }
 
-  static Object requireNonzero(Call call, Object[] values) {
-    if (!Values.isTrue(values[0])) {
-      throw SqlError.DIVISION_BY_ZERO.toException("Division by 0");
+  /** Returns false, with a warning, if {@code divisor} is zero. */
+  private static boolean checkDivisor(Object divisor) {
+    boolean isValid = Values.isTrue(divisor);
+    if (!isValid) {
+      Warnings.raiseWarning(SqlError.DIVISION_BY_ZERO, "Division by 0");
     }
-    return values[0];
-  }
-
-  static Object requirePositive(Call call, Object[] values) {
-    if (Numbers.toDouble(values[0]) <= 0) {
-      throw SqlError.INVALID_LOGARITHM_ARGUMENT.toException("Invalid argument for logarithm");
-    }
-    return values[0];
+    return isValid;
   }
 
   static Object negate(Call call, Object[] values) {
+    if (call.type().kind() == TypeKind.DOUBLE) {
+      return -Numbers.toDouble(values[0]);
+    }
     return subtract(call, new Object[] {0L, values[0]});
   }
 
@@ -115,7 +114,7 @@ final class Arithmetic {
             values.length > 1 ? (Long) values[1] : 0, -MAX_DOUBLE_EXPONENT, MAX_DOUBLE_EXPONENT);
     if (call.type().kind() != TypeKind.DOUBLE) {
       return checkRange(
-          call, Numbers.toDecimal(values[0]).setScale(Math.min(digits, SqlType.MAX_SCALE), mode));
+          call, Numbers.toDecimal(values[0]).setScale(Math.min(digits, call.type().scale()), mode));
     }
     double value = Numbers.toDouble(values[0]);
     double factor = BigDecimal.ONE.scaleByPowerOfTen(Math.abs(digits)).doubleValue();
@@ -124,7 +123,8 @@ final class Arithmetic {
       return value;
     }
     RoundingMode doubleMode = mode == RoundingMode.HALF_UP ? RoundingMode.HALF_EVEN : mode;
-    double rounded = new BigDecimal(scaled).setScale(0, doubleMode).doubleValue();
+    double rounded =
+        Math.copySign(new BigDecimal(scaled).setScale(0, doubleMode).doubleValue(), value);
     return checkRange(call, digits < 0 ? rounded * factor : rounded / factor);
   }
 
@@ -145,7 +145,12 @@ final class Arithmetic {
   static Evaluator createLogarithm(DoubleUnaryOperator logarithm) {
     return Evaluator.propagateNull((_, values) -> {
       double value = Numbers.toDouble(values[0]);
-      return value > 0 ? (Object) logarithm.applyAsDouble(value) : null;
+      if (value <= 0) {
+        Warnings.raiseWarning(
+            SqlError.INVALID_LOGARITHM_ARGUMENT, "Invalid argument for logarithm");
+        return null;
+      }
+      return logarithm.applyAsDouble(value);
     });
   }
 

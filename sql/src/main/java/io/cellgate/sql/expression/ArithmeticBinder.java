@@ -1,15 +1,20 @@
 package io.cellgate.sql.expression;
 
 import io.cellgate.sql.SqlError;
+import io.cellgate.sql.Warnings;
 import io.cellgate.sql.type.Numbers;
 import io.cellgate.sql.type.Row;
 import io.cellgate.sql.type.SqlType;
 import io.cellgate.sql.type.TypeFamily;
 import io.cellgate.sql.type.TypeKind;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Derives the result types of numeric operators and functions. */
 final class ArithmeticBinder {
+  /** FLOOR and CEILING of a DECIMAL with at most this many integer digits are BIGINT. */
+  private static final int MAX_ROUNDED_BIGINT_DIGITS = 16;
+
   private final Coercions coercions;
 
   ArithmeticBinder(Coercions coercions) {
@@ -22,17 +27,7 @@ final class ArithmeticBinder {
     BoundExpression right = toOperand(operator, rightOperand);
     checkTemporalOperand(operator, leftOperand.type(), rightOperand);
     checkTemporalOperand(operator, rightOperand.type(), leftOperand);
-    boolean isDivision =
-        operator == Operator.DIVIDE
-            || operator == Operator.INTEGER_DIVIDE
-            || operator == Operator.MODULO;
-    return Call.of(
-        operator,
-        getResultType(operator, left.type(), right.type()),
-        left,
-        isDivision && coercions.isStrict()
-            ? Call.of(Operator.REQUIRE_NONZERO, right.type(), right)
-            : right);
+    return Call.of(operator, getResultType(operator, left.type(), right.type()), left, right);
   }
 
   Call bindBitOperator(Operator operator, BoundExpression left, BoundExpression right) {
@@ -44,42 +39,52 @@ final class ArithmeticBinder {
         throw SqlError.unsupported("bit operators on " + operand.type().kind());
       }
     }
-    return Call.of(
-        operator, SqlType.UNSIGNED_BIGINT, coercions.toNumber(left), coercions.toNumber(right));
+    return Call.of(operator, SqlType.UNSIGNED_BIGINT, toBitOperand(left), toBitOperand(right));
+  }
+
+  private BoundExpression toBitOperand(BoundExpression operand) {
+    return operand.type().kind() == TypeKind.DECIMAL
+        ? coercions.toLong(operand)
+        : coercions.toNumber(operand);
   }
 
   Call bindNegation(BoundExpression operand) {
-    BoundExpression number = coercions.toNumber(operand);
+    BoundExpression number = toOnlyOperand(Operator.NEGATE, operand);
     Constant minimumMagnitude = Constant.of(Numbers.MIN_SIGNED.negate());
     if (number.equals(minimumMagnitude)) {
       return Call.of(Operator.NEGATE, SqlType.BIGINT, number);
     }
-    if (number.equals(Call.of(Operator.NEGATE, SqlType.BIGINT, minimumMagnitude))) {
+    // MySQL widens a constant whose highest bit is set, which can be that of -2^63.
+    if (number.type().getFamily() == TypeFamily.INTEGER
+        && isLiteral(number)
+        && evaluateConstant(number) instanceof Number value
+        && Conversions.toBits(value, true) < 0) {
       return Call.of(Operator.NEGATE, SqlType.ofDecimal(0), number);
     }
     SqlType type = widenType(number.type());
     if (type.equals(SqlType.UNSIGNED_BIGINT)) {
-      type =
-          number.isConstant() && !(number instanceof Call) ? SqlType.ofDecimal(0) : SqlType.BIGINT;
+      type = number instanceof ParameterSlot ? SqlType.ofDecimal(0) : SqlType.BIGINT;
     }
     return Call.of(Operator.NEGATE, type, number);
   }
 
   Call bindAbsoluteValue(BoundExpression operand) {
-    BoundExpression number = coercions.toNumber(operand);
+    BoundExpression number = toOnlyOperand(Operator.ABS, operand);
     return Call.of(Operator.ABS, widenType(number.type()), number);
   }
 
   /** Binds ROUND, TRUNCATE, FLOOR or CEILING to {@code digits} after the point. */
   Call bindRounding(Operator operator, BoundExpression operand, BoundExpression digits) {
-    if (operand.type().getFamily().isTemporal()) {
-      throw SqlError.unsupported("rounding dates and times");
-    }
-    BoundExpression number = coercions.toNumber(operand);
+    BoundExpression number = toOnlyOperand(operator, operand);
     BoundExpression count = coercions.toLong(digits);
     SqlType type = widenType(number.type());
     if (type.kind() == TypeKind.DECIMAL) {
-      type = SqlType.ofDecimal(Math.clamp(evaluateLiteral(count), 0, SqlType.MAX_SCALE));
+      boolean isIntegral = operator == Operator.FLOOR || operator == Operator.CEILING;
+      if (isIntegral && IntegerDigits.count(number) <= MAX_ROUNDED_BIGINT_DIGITS) {
+        type = SqlType.BIGINT;
+      } else if (isLiteral(count)) {
+        type = SqlType.ofDecimal(Math.clamp(evaluateLiteral(count), 0, type.scale()));
+      }
     }
     return Call.of(operator, type, number, count);
   }
@@ -89,8 +94,24 @@ final class ArithmeticBinder {
     if (!isLiteral(argument)) {
       throw SqlError.unsupported("a number of digits that is not a literal");
     }
-    Object value = argument.evaluate(Row.EMPTY, new Object[0]);
+    Object value = evaluateConstant(argument);
     return value == null ? 0 : Numbers.toSaturatedLong(value);
+  }
+
+  /** Evaluates a literal expression for its type. Its warnings are raised when the plan runs. */
+  static @Nullable Object evaluateConstant(BoundExpression literal) {
+    return new Warnings()
+        .<@Nullable Object>callCollecting(() -> literal.evaluate(Row.EMPTY, new Object[0]));
+  }
+
+  /** A function of one number reads a hexadecimal literal as a DOUBLE. */
+  private BoundExpression toOnlyOperand(Operator operator, BoundExpression operand) {
+    if (operand.type().getFamily().isTemporal()) {
+      throw SqlError.unsupported(operator + " of a date or time; add a CAST");
+    }
+    return Coercions.isHexadecimal(operand)
+        ? coercions.convert(operand, SqlType.DOUBLE)
+        : coercions.toNumber(operand);
   }
 
   /** DIV reads text as a DECIMAL, and the other operators as a DOUBLE. */
@@ -116,7 +137,7 @@ final class ArithmeticBinder {
     }
   }
 
-  private static boolean isLiteral(BoundExpression expression) {
+  static boolean isLiteral(BoundExpression expression) {
     return expression instanceof Constant
         || (expression instanceof Call call
             && call.operands().stream().allMatch(ArithmeticBinder::isLiteral));

@@ -12,37 +12,33 @@ import io.cellgate.sql.type.TypeKind;
 import io.cellgate.sql.type.TypeNames;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Turns syntax into typed expressions. What it does not implement is error 1235. */
 public final class Binder {
   private static final Constant DEFAULT_ESCAPE = Constant.of("\\");
 
   private final Scope scope;
+  private final @Nullable ParameterInference inference;
   private final Coercions coercions;
   private final ComparisonBinder comparisons;
   private final ArithmeticBinder arithmetic;
   private final FunctionBinder functions;
 
-  /** Creates a binder for a statement that only reads. */
   public Binder(Scope scope) {
-    this(scope, false);
-  }
-
-  /**
-   * Creates a binder.
-   *
-   * @param strict whether division by zero and malformed numbers and dates are errors, as they are
-   *     in INSERT, UPDATE and DELETE
-   */
-  public Binder(Scope scope, boolean strict) {
     this.scope = scope;
-    coercions = new Coercions(strict);
+    inference = scope.getParameterInference();
+    coercions = new Coercions();
     comparisons = new ComparisonBinder(coercions);
     arithmetic = new ArithmeticBinder(coercions);
     functions = new FunctionBinder(scope, coercions, comparisons, arithmetic);
   }
 
   public BoundExpression bind(Expression node) {
+
+    if (inference != null) {
+      inference.inferOperands(node, operand -> bind(operand).type());
+    }
     BoundExpression resolved = scope.resolve(node);
     BoundExpression bound = resolved != null ? resolved : bindSyntax(node);
     return bound.type().equals(SqlType.HEXADECIMAL)
@@ -52,17 +48,23 @@ public final class Binder {
 
   /** Binds an expression whose value goes to {@link Values#isTrue}. */
   public BoundExpression bindCondition(Expression node) {
+    expectType(node, SqlType.BIGINT);
     return coercions.toNumber(bind(node));
   }
 
   /** Binds an expression whose value goes to {@link Assignment#convert} for {@code columnType}. */
   public BoundExpression bindAssignment(Expression node, SqlType columnType) {
-    BoundExpression value = bind(node);
+    BoundExpression value = bindWithActualType(node, columnType);
     SqlType type = value.type();
     TypeFamily columnFamily = columnType.getFamily();
     if (columnFamily.isNumber()
         && (type.kind() == TypeKind.ENUM || Coercions.isHexadecimal(value))) {
       return coercions.toNumber(value);
+    }
+    if ((type.kind() == TypeKind.JSON && !columnFamily.isStringOrBytes())
+        || (type.kind() == TypeKind.DATE && columnFamily.isNumber())) {
+      throw SqlError.unsupported(
+          "assigning " + type.kind() + " to " + columnType.kind() + "; add a CAST");
     }
     if (type.getFamily().isTemporal() && columnFamily.isNumber()) {
       Coercions.checkConvertible(type, columnType);
@@ -79,8 +81,37 @@ public final class Binder {
     return value;
   }
 
+  /** Binds a value that is converted to {@code type} later, so a bare parameter is not. */
+  public BoundExpression bindWithActualType(Expression node, SqlType type) {
+    if (inference != null && node instanceof Expression.Parameter parameter) {
+      inference.keepActualType(parameter);
+    }
+    expectType(node, type);
+    return bind(node);
+  }
+
+  /**
+   * Returns an expression whose text is that of {@code value} in a result. Its type can differ,
+   * because MySQL prints some decimals with other digits than their type's.
+   */
+  public static BoundExpression toResultText(BoundExpression value) {
+    boolean hasOwnDigits =
+        value instanceof ParameterSlot
+            || (value instanceof Call call && call.operator() == Operator.CASE);
+    return hasOwnDigits && value.type().kind() == TypeKind.DECIMAL
+        ? new Coercions().toText(value)
+        : value;
+  }
+
   BoundExpression bindNumber(Expression node) {
+    expectType(node, SqlType.DOUBLE);
     return coercions.toNumber(bind(node));
+  }
+
+  private void expectType(Expression node, SqlType type) {
+    if (inference != null) {
+      inference.assignType(node, type);
+    }
   }
 
   private BoundExpression bindSyntax(Expression node) {
@@ -98,7 +129,7 @@ public final class Binder {
               List.of(bind(between.operand()), bind(between.low()), bind(between.high())));
       case Expression.Like like -> bindLike(like);
       case Expression.Case caseNode -> bindCase(caseNode);
-      case Expression.Cast cast -> bindCast(bind(cast.operand()), cast.type());
+      case Expression.Cast cast -> bindCast(cast.operand(), cast.type());
       case Expression.Collate collate -> bindCollate(collate);
       case Expression.Call call -> functions.bindCall(call.name(), bindArguments(call));
       case Expression.Column column ->
@@ -134,17 +165,21 @@ public final class Binder {
   }
 
   private Call bindLogic(Operator operator, List<Expression> operands) {
-    return new Call(operator, SqlType.BOOLEAN, operands.stream().map(this::bindCondition).toList());
+    return new Call(
+        operator, SqlType.TRUTH_VALUE, operands.stream().map(this::bindCondition).toList());
   }
 
   private BoundExpression bindUnary(Expression.Unary unary) {
     return switch (unary.operator()) {
       case NOT, IS_TRUE, IS_FALSE ->
           bindLogic(Operator.valueOf(unary.operator().name()), List.of(unary.operand()));
-      case IS_NULL -> Call.of(Operator.IS_NULL, SqlType.BOOLEAN, bind(unary.operand()));
+      case IS_NULL -> Call.of(Operator.IS_NULL, SqlType.TRUTH_VALUE, bind(unary.operand()));
       case NEGATE -> arithmetic.bindNegation(bind(unary.operand()));
       case BIT_NOT ->
-          arithmetic.bindBitOperator(Operator.BIT_XOR, bind(unary.operand()), Constant.of(-1L));
+          arithmetic.bindBitOperator(
+              Operator.BIT_XOR,
+              bindWithActualType(unary.operand(), SqlType.BIGINT),
+              Constant.of(-1L));
     };
   }
 
@@ -155,7 +190,11 @@ public final class Binder {
           comparisons.bindRowComparison(operator, bindRow(binary.left()), bindRow(binary.right()));
       case ADD, SUBTRACT, MULTIPLY, DIVIDE, INTEGER_DIVIDE, MODULO ->
           arithmetic.bindArithmetic(operator, bind(binary.left()), bind(binary.right()));
-      case BIT_AND, BIT_OR, BIT_XOR, SHIFT_LEFT, SHIFT_RIGHT ->
+      // A string parameter makes these operations on bytes, so it must not be read as a number.
+      case SHIFT_LEFT, SHIFT_RIGHT ->
+          arithmetic.bindBitOperator(
+              operator, bindWithActualType(binary.left(), SqlType.BIGINT), bind(binary.right()));
+      case BIT_AND, BIT_OR, BIT_XOR ->
           arithmetic.bindBitOperator(operator, bind(binary.left()), bind(binary.right()));
       case XOR -> bindLogic(operator, List.of(binary.left(), binary.right()));
     };
@@ -166,7 +205,8 @@ public final class Binder {
         coercions.toStrings(List.of(bind(like.operand()), bind(like.pattern())));
     BoundExpression escape =
         like.escape() == null ? DEFAULT_ESCAPE : coercions.toText(bind(like.escape()));
-    return Call.of(Operator.LIKE, SqlType.BOOLEAN, strings.getFirst(), strings.getLast(), escape);
+    return Call.of(
+        Operator.LIKE, SqlType.TRUTH_VALUE, strings.getFirst(), strings.getLast(), escape);
   }
 
   private BoundExpression bindCase(Expression.Case caseNode) {
@@ -192,12 +232,13 @@ public final class Binder {
     return Call.of(Operator.COLLATE, type, bind(collate.operand()));
   }
 
-  private Call bindCast(BoundExpression operand, TypeName name) {
+  private Call bindCast(Expression node, TypeName name) {
     Collation collation =
         name.collation() != null
             ? Collation.forName(name.collation())
-            : Collation.forCharacterSet(
-                name.characterSet() == null ? "utf8mb4" : name.characterSet());
+            : name.characterSet() == null
+                ? scope.getConnectionCollation()
+                : Collation.forCharacterSet(name.characterSet());
     boolean isString = name.name().equals("CHAR") || name.name().equals("BINARY");
     SqlType type =
         isString && name.arguments().isEmpty()
@@ -212,13 +253,23 @@ public final class Binder {
     if (!isCastType) {
       throw SqlError.unsupported("CAST to " + name.name());
     }
+    if (inference != null && node instanceof Expression.Parameter parameter) {
+      inference.inheritType(parameter);
+    }
+    expectType(node, type);
+    BoundExpression operand = bind(node);
     Coercions.checkConvertible(operand.type(), type);
-    boolean isNumeric =
-        type.getFamily().isNumber()
-            && (operand.type().kind() == TypeKind.ENUM || Coercions.isHexadecimal(operand));
-    return Call.of(
-        coercions.isStrict() ? Operator.STRICT_CAST : Operator.CAST,
-        type,
-        isNumeric ? coercions.toNumber(operand) : operand);
+    if (isString) {
+      operand = coercions.convert(operand, SqlType.ofString(type.collation()));
+    } else if (type.kind() == TypeKind.BIGINT
+        && operand instanceof Call call
+        && call.operator() == Operator.UNIX_TIMESTAMP) {
+      // As an integer, it is its whole seconds.
+      operand = arithmetic.bindRounding(Operator.FLOOR, operand, Constant.of(0L));
+    } else if (type.getFamily().isNumber()
+        && (operand.type().kind() == TypeKind.ENUM || Coercions.isHexadecimal(operand))) {
+      operand = coercions.toNumber(operand);
+    }
+    return Call.of(Operator.CAST, type, operand);
   }
 }

@@ -4,23 +4,13 @@ import io.cellgate.sql.SqlError;
 import io.cellgate.sql.type.SqlType;
 import io.cellgate.sql.type.TypeFamily;
 import io.cellgate.sql.type.TypeKind;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
 
 /** MySQL's implicit conversions: decides the type that operands need, and converts them to it. */
 final class Coercions {
   static final SqlType PRECISE_DATETIME = SqlType.ofDateTime(SqlType.MAX_SECONDS_SCALE);
   static final SqlType PRECISE_TIME = SqlType.ofTime(SqlType.MAX_SECONDS_SCALE);
-
-  private final boolean strict;
-
-  Coercions(boolean strict) {
-    this.strict = strict;
-  }
-
-  boolean isStrict() {
-    return strict;
-  }
 
   /**
    * Returns {@code operand} as a value of the family, and for strings the collation, of {@code
@@ -48,9 +38,46 @@ final class Coercions {
       return operand;
     }
     checkConvertible(source, type);
-    BoundExpression input = type.getFamily().isNumber() ? unwrapHexadecimal(operand) : operand;
-    boolean canFail = strict && !type.getFamily().isStringOrBytes();
-    return Call.of(canFail ? Operator.STRICT_CONVERT : Operator.CONVERT, type, input);
+    if (operand instanceof Call call
+        && call.operator() == Operator.CASE
+        && (source.getFamily().isNumber() || type.getFamily().isNumber())) {
+      return convertBranches(call, type);
+    }
+    if (operand instanceof ParameterSlot
+        && source.kind() == TypeKind.DECIMAL
+        && type.getFamily().isStringOrBytes()) {
+      return convert(Call.of(Operator.PLAIN_TEXT, SqlType.STRING, operand), type);
+    }
+    return Call.of(
+        Operator.CONVERT, type, type.getFamily().isNumber() ? unwrapHexadecimal(operand) : operand);
+  }
+
+  /** Returns {@code branch} as a result of a CASE of {@code type}. */
+  BoundExpression convertBranch(BoundExpression branch, SqlType type) {
+    TypeKind kind = branch.type().kind();
+    if (type.getFamily().isNumber() && kind != TypeKind.NULL && kind != type.kind()) {
+      return Call.of(Operator.BRANCH_CONVERT, type, branch);
+    }
+    BoundExpression converted = convert(branch, type);
+    return converted instanceof Call call
+            && call.operator() == Operator.CONVERT
+            && call.operands().equals(List.of(branch))
+        ? Call.of(Operator.BRANCH_CONVERT, type, branch)
+        : converted;
+  }
+
+  /** MySQL converts the chosen branch from its own type, so IF(TRUE, 1, 2.5) has the text 1. */
+  private Call convertBranches(Call call, SqlType type) {
+    List<BoundExpression> operands = new ArrayList<>(call.operands());
+    for (int index = 0; index < operands.size(); index++) {
+      if (Logic.isBranch(call, index)) {
+        BoundExpression branch = operands.get(index);
+        boolean isConverted =
+            branch instanceof Call conversion && conversion.operator() == Operator.BRANCH_CONVERT;
+        operands.set(index, convert(isConverted ? branch.getOperands().getFirst() : branch, type));
+      }
+    }
+    return new Call(Operator.CASE, type, operands);
   }
 
   static void checkConvertible(SqlType source, SqlType target) {
@@ -102,51 +129,6 @@ final class Coercions {
     return operands.stream().map(operand -> convert(operand, type)).toList();
   }
 
-  /**
-   * Returns the type of an expression, such as CASE, whose value is that of one of {@code
-   * operands}.
-   */
-  static SqlType getCommonType(List<BoundExpression> operands) {
-    List<SqlType> types =
-        operands.stream()
-            .map(BoundExpression::type)
-            .filter(type -> type.kind() != TypeKind.NULL)
-            .toList();
-    int scale = types.stream().mapToInt(SqlType::scale).max().orElse(0);
-    if (types.isEmpty()) {
-      return SqlType.NULL;
-    }
-    SqlType first = types.getFirst();
-    if (first.kind() != TypeKind.ENUM
-        && first.kind() != TypeKind.BIT
-        && types.stream().allMatch(first::equals)) {
-      return first.getFamily() == TypeFamily.STRING && first.kind() != TypeKind.JSON
-          ? SqlType.ofString(first.collation())
-          : first;
-    }
-    if (allMatch(types, family -> family == TypeFamily.INTEGER)) {
-      if (types.stream().allMatch(SqlType::unsigned)) {
-        return SqlType.UNSIGNED_BIGINT;
-      }
-      return types.stream().anyMatch(Coercions::isUnsignedBigint)
-          ? SqlType.ofDecimal(0)
-          : SqlType.BIGINT;
-    }
-    if (operands.stream().allMatch(Coercions::fitsFloat)) {
-      return SqlType.FLOAT;
-    }
-    if (allMatch(types, TypeFamily::isNumber)) {
-      return allMatch(types, TypeFamily::isExactNumber) ? SqlType.ofDecimal(scale) : SqlType.DOUBLE;
-    }
-    if (allMatch(types, TypeFamily::isTemporal)) {
-      if (!allMatch(types, family -> family == first.getFamily())) {
-        throw SqlError.unsupported("mixing TIME and date results");
-      }
-      return first.kind() == TypeKind.TIME ? SqlType.ofTime(scale) : SqlType.ofDateTime(scale);
-    }
-    return SqlType.ofString(CollationResolution.resolve(operands));
-  }
-
   /** Returns whether {@code operand} is a literal such as 0x41, which the binder made a string. */
   static boolean isHexadecimal(BoundExpression operand) {
     return operand instanceof Call call
@@ -159,19 +141,7 @@ final class Coercions {
     return isHexadecimal(operand) ? operand.getOperands().getFirst() : operand;
   }
 
-  private static boolean fitsFloat(BoundExpression operand) {
-    return switch (operand.type().kind()) {
-      case NULL, FLOAT -> true;
-      case TINYINT, SMALLINT, MEDIUMINT -> operand instanceof ColumnSlot;
-      default -> false;
-    };
-  }
-
   private static boolean isUnsignedBigint(SqlType type) {
     return type.kind() == TypeKind.BIGINT && type.unsigned();
-  }
-
-  private static boolean allMatch(List<SqlType> types, Predicate<TypeFamily> test) {
-    return types.stream().map(SqlType::getFamily).allMatch(test);
   }
 }

@@ -6,6 +6,7 @@ import io.cellgate.sql.type.SqlType;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BinaryOperator;
+import java.util.stream.IntStream;
 
 /** Chooses the collation of an operation on strings by MySQL's coercibility rules. */
 final class CollationResolution {
@@ -13,8 +14,7 @@ final class CollationResolution {
   private enum Derivation {
     EXPLICIT,
     COLUMN,
-    /** Weaker than in MySQL, so that a cast can be compared with a column of any collation. */
-    CHARACTER_CAST,
+
     LITERAL,
     NOT_A_STRING
   }
@@ -34,6 +34,15 @@ final class CollationResolution {
       }
     }
     return result;
+  }
+
+  /** Returns whether operand {@code index} has a part in the collation of {@code operator}. */
+  static boolean decidesCollation(Operator operator, int index) {
+    return switch (operator) {
+      case REPLACE, SUBSTRING_INDEX, TRIM, LTRIM, RTRIM, LPAD, RPAD -> index == 0;
+      case LOCATE -> index == 1;
+      default -> true;
+    };
   }
 
   /** Gives {@code collation} to a string whose collation comes from no column or COLLATE. */
@@ -78,14 +87,12 @@ final class CollationResolution {
       case Call call ->
           switch (call.operator()) {
             case COLLATE -> Derivation.EXPLICIT;
-            case CAST, STRICT_CAST ->
-                call.type().collation() == Collation.DEFAULT
-                    ? Derivation.CHARACTER_CAST
-                    : Derivation.COLUMN;
+            case CAST -> Derivation.COLUMN;
             case HEX, UNHEX, DIGEST, DATE_FORMAT, DATE_ADD, JSON_UNQUOTE -> Derivation.LITERAL;
             default ->
-                call.operands().stream()
-                    .map(CollationResolution::getDerivation)
+                IntStream.range(0, call.operands().size())
+                    .filter(index -> decidesCollation(call.operator(), index))
+                    .mapToObj(index -> getDerivation(call.operands().get(index)))
                     .reduce(Derivation.LITERAL, BinaryOperator.minBy(Comparator.naturalOrder()));
           };
     };

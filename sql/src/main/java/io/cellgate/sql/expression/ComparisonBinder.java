@@ -28,7 +28,7 @@ final class ComparisonBinder {
     boolean isEquality = operator == Operator.EQUAL || operator == Operator.NULL_SAFE_EQUAL;
     return Call.of(
         operator,
-        SqlType.BOOLEAN,
+        SqlType.TRUTH_VALUE,
         convertOperand(left, right, isEquality),
         convertOperand(right, left, isEquality));
   }
@@ -78,7 +78,7 @@ final class ComparisonBinder {
                 .map(candidate -> bindRowComparison(Operator.EQUAL, operand, candidate))
                 .toList();
     if (!isScalar) {
-      checkRowCandidates(operand, candidates);
+      checkRowCandidates(operand.size(), candidates);
     }
     BoundExpression converted = equalities.getFirst().operands().getFirst();
     if (!isScalar
@@ -90,17 +90,15 @@ final class ComparisonBinder {
     Stream<BoundExpression> values =
         equalities.stream().map(equality -> equality.operands().getLast());
     return new Call(
-        Operator.IN, SqlType.BOOLEAN, Stream.concat(Stream.of(converted), values).toList());
+        Operator.IN, SqlType.TRUTH_VALUE, Stream.concat(Stream.of(converted), values).toList());
   }
 
   /** MySQL chooses one comparison type for each element of the row, not one for each pair. */
-  private static void checkRowCandidates(
-      List<BoundExpression> operand, List<List<BoundExpression>> candidates) {
-    for (int index = 0; index < operand.size(); index++) {
+  private static void checkRowCandidates(int elementCount, List<List<BoundExpression>> candidates) {
+    for (int index = 0; index < elementCount; index++) {
       int element = index;
-      if (isString(operand.get(index))
-          && hasMixedTypes(candidates.stream().map(candidate -> candidate.get(element)))) {
-        throw SqlError.unsupported("a string in a row IN whose candidates have different types");
+      if (hasMixedTypes(candidates.stream().map(candidate -> candidate.get(element)))) {
+        throw SqlError.unsupported("a row IN whose candidates have different types");
       }
     }
   }
@@ -114,7 +112,7 @@ final class ComparisonBinder {
     }
     return Call.of(
         Operator.AND,
-        SqlType.BOOLEAN,
+        SqlType.TRUTH_VALUE,
         bindComparison(Operator.GREATER_OR_EQUAL, value, unified.get(1)),
         bindComparison(Operator.LESS_OR_EQUAL, value, unified.get(2)));
   }
@@ -172,7 +170,7 @@ final class ComparisonBinder {
   private static Call combineConditions(Operator connective, List<Call> conditions) {
     return conditions.size() == 1
         ? conditions.getFirst()
-        : new Call(connective, SqlType.BOOLEAN, List.copyOf(conditions));
+        : new Call(connective, SqlType.TRUTH_VALUE, List.copyOf(conditions));
   }
 
   private BoundExpression convertOperand(
@@ -193,6 +191,9 @@ final class ComparisonBinder {
           ? Call.of(Operator.CONVERT, common, operand)
           : coercions.convert(operand, common);
     }
+    if (isTimeComparedAsText(operand, other) || isTimeComparedAsText(other, operand)) {
+      return coercions.toStrings(List.of(operand, other)).getFirst();
+    }
     if (family.isTemporal()) {
       if (family != otherFamily && !otherFamily.isStringOrBytes()) {
         throw SqlError.unsupported("comparing " + type.kind() + " with " + other.type().kind());
@@ -203,33 +204,46 @@ final class ComparisonBinder {
       SqlType precise =
           otherFamily == TypeFamily.TIME ? Coercions.PRECISE_TIME : Coercions.PRECISE_DATETIME;
       Coercions.checkConvertible(type, precise);
-      return Call.of(
-          coercions.isStrict() ? Operator.STRICT_CONVERT : Operator.COMPARISON_CONVERT,
-          precise,
-          operand);
+      return Call.of(Operator.COMPARISON_CONVERT, precise, operand);
     }
     if (!isExactComparison(operand, other) && !isExactComparison(other, operand)) {
       return family == TypeFamily.FLOATING_POINT
           ? operand
           : coercions.convert(operand, SqlType.DOUBLE);
     }
-    if (family == TypeFamily.DECIMAL
-        && operand instanceof Call call
-        && call.operator() != Operator.NEGATE) {
-      return Call.of(Operator.ROUND_TO_SCALE, type, operand);
+    SqlType exact = SqlType.ofDecimal(SqlType.MAX_SCALE);
+    if (family.isExactNumber() || Coercions.isHexadecimal(operand)) {
+      return coercions.toNumber(operand);
     }
-    return family.isExactNumber()
-        ? operand
-        : coercions.convert(operand, SqlType.ofDecimal(SqlType.MAX_SCALE));
+    return otherFamily == TypeFamily.INTEGER
+        ? Call.of(Operator.INTEGER_COMPARAND, exact, operand)
+        : coercions.convert(operand, exact);
+  }
+
+  /** MySQL reads a string as a time only if it is a constant that is compared with a column. */
+  private static boolean isTimeComparedAsText(BoundExpression time, BoundExpression other) {
+    return time.type().kind() == TypeKind.TIME
+        && isString(other)
+        && !(time instanceof ColumnSlot && other.isConstant());
   }
 
   /**
-   * An exact number compares exactly with text, and an exact column with a floating-point constant.
-   * Drivers send keys in both forms, and comparing as DOUBLE would confuse those above 2^53.
+   * Other pairs compare as DOUBLE. Drivers send keys as strings and as floating-point numbers, so
+   * this also decides whether such a key can be sought and routed.
    */
   private static boolean isExactComparison(BoundExpression number, BoundExpression other) {
-    return number.type().getFamily().isExactNumber()
-        && (other.type().getFamily() != TypeFamily.FLOATING_POINT
-            || (number instanceof ColumnSlot && other.isConstant()));
+    TypeFamily family = number.type().getFamily();
+    TypeFamily otherFamily = other.type().getFamily();
+    if (!family.isExactNumber()) {
+      return false;
+    }
+    if (otherFamily.isExactNumber() || Coercions.isHexadecimal(other)) {
+      return true;
+    }
+    return other.isConstant()
+        && (number instanceof ColumnSlot
+            || (family == TypeFamily.DECIMAL
+                && otherFamily.isStringOrBytes()
+                && !number.isConstant()));
   }
 }

@@ -1,6 +1,7 @@
 package io.cellgate.sql.expression;
 
 import io.cellgate.core.error.DatabaseException;
+import io.cellgate.sql.Warnings;
 import io.cellgate.sql.type.Row;
 import io.cellgate.sql.type.Values;
 import java.util.ArrayList;
@@ -41,10 +42,12 @@ public final class ConstantFolding {
 
   private static BoundExpression evaluateConstant(Call call, @Nullable Object[] parameters) {
     try {
-      Object value = call.evaluate(Row.EMPTY, parameters);
-      return isSmall(value) ? new Constant(value, call.type()) : call;
+      Warnings warnings = new Warnings();
+      Object value =
+          warnings.<@Nullable Object>callCollecting(() -> call.evaluate(Row.EMPTY, parameters));
+      return warnings.getCount() == 0 && isSmall(value) ? new Constant(value, call.type()) : call;
     } catch (DatabaseException _) {
-      // The error counts only if a row reaches this branch.
+      // The error, like a warning, counts only if a row reaches this branch.
       return call;
     }
   }

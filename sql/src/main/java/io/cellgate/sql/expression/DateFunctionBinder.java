@@ -3,6 +3,8 @@ package io.cellgate.sql.expression;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.type.Collation;
 import io.cellgate.sql.type.SqlType;
+import io.cellgate.sql.type.Temporals;
+import io.cellgate.sql.type.TextFormat;
 import io.cellgate.sql.type.TypeFamily;
 import io.cellgate.sql.type.TypeKind;
 import io.cellgate.sql.type.TypeNames;
@@ -30,7 +32,7 @@ final class DateFunctionBinder {
       case "CURDATE", "CURRENT_DATE", "UTC_DATE" ->
           coercions.convert(bindNow(arguments.requireCount(0)), SqlType.DATE);
       case "CURTIME", "CURRENT_TIME", "UTC_TIME" -> bindTime(bindNow(arguments.requireCount(0, 1)));
-      case "DATE" -> coercions.convert(arguments.getOnly(), SqlType.DATE);
+      case "DATE" -> bindConversion(arguments.getOnly(), SqlType.DATE);
       case "TIME" -> bindTime(arguments.getOnly());
       case "DAYOFMONTH" -> bindField("DAY", arguments.getOnly());
       case "WEEK" -> {
@@ -85,7 +87,10 @@ final class DateFunctionBinder {
         if (DateField.find(name) == null) {
           throw SqlError.unsupported("the function " + name);
         }
-        yield bindField(name, arguments.getOnly());
+        Call field = bindField(name, arguments.getOnly());
+        yield name.equals("YEAR")
+            ? new Call(field.operator(), SqlType.YEAR, field.operands())
+            : field;
       }
     };
   }
@@ -103,7 +108,17 @@ final class DateFunctionBinder {
     if (value.type().getFamily().isStringOrBytes()) {
       throw SqlError.unsupported("TIME() of a string; use CAST(... AS TIME)");
     }
-    return coercions.convert(value, SqlType.ofTime(getSecondsScale(value)));
+    return bindConversion(
+        value,
+        value instanceof ParameterSlot
+            ? Coercions.PRECISE_TIME
+            : SqlType.ofTime(getSecondsScale(value)));
+  }
+
+  /** Is a call even if it changes nothing, so that the result is not described as a column. */
+  private static Call bindConversion(BoundExpression value, SqlType type) {
+    Coercions.checkConvertible(value.type(), type);
+    return Call.of(Operator.CAST, type, value);
   }
 
   /** On a TIME, or text that may be one, EXTRACT has other rules than HOUR() and the others. */
@@ -175,14 +190,28 @@ final class DateFunctionBinder {
   }
 
   private Call bindUnixTime(BoundExpression value) {
-    // A string may have a fraction, but a plan cannot depend on a literal's text: it is rounded.
-    BoundExpression date =
+    Coercions.checkConvertible(value.type(), Coercions.PRECISE_DATETIME);
+    boolean isMalformedParameter =
+        value instanceof Call call
+            && call.operator() == Operator.CONVERT
+            && call.operands().getFirst() instanceof ParameterSlot;
+    int scale =
         value.type().getFamily() == TypeFamily.DATETIME
-            ? value
-            : coercions.convert(value, SqlType.ofDateTime(0));
-    int scale = date.type().scale();
+            ? value.type().scale()
+            : getTextScale(value);
     return Call.of(
-        Operator.UNIX_TIMESTAMP, scale == 0 ? SqlType.BIGINT : SqlType.ofDecimal(scale), date);
+        Operator.UNIX_TIMESTAMP,
+        scale == 0 ? SqlType.BIGINT : SqlType.ofDecimal(scale),
+        isMalformedParameter ? value.getOperands().getFirst() : value);
+  }
+
+  /** A literal has the fractional digits that it is written with, and other text can have six. */
+  private static int getTextScale(BoundExpression text) {
+    if (!ArithmeticBinder.isLiteral(text)) {
+      return SqlType.MAX_SECONDS_SCALE;
+    }
+    Object value = ArithmeticBinder.evaluateConstant(text);
+    return value == null ? 0 : Temporals.countFractionDigits(TextFormat.toText(value));
   }
 
   private Call bindFromUnixTime(Arguments arguments) {

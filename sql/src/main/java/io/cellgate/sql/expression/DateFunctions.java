@@ -2,16 +2,20 @@ package io.cellgate.sql.expression;
 
 import static java.util.Objects.requireNonNull;
 
+import io.cellgate.sql.QueryError;
 import io.cellgate.sql.SqlError;
+import io.cellgate.sql.Warnings;
 import io.cellgate.sql.type.Numbers;
 import io.cellgate.sql.type.SqlType;
 import io.cellgate.sql.type.Temporals;
 import io.cellgate.sql.type.TextFormat;
 import io.cellgate.sql.type.TypeKind;
 import java.math.BigDecimal;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.format.DateTimeFormatter;
+import java.time.temporal.ChronoUnit;
 import java.time.temporal.TemporalAdjusters;
 import java.util.Locale;
 import java.util.regex.Matcher;
@@ -33,14 +37,19 @@ final class DateFunctions {
     LocalDateTime start =
         (LocalDateTime) Conversions.convertToTemporal(Coercions.PRECISE_DATETIME, values[2]);
     LocalDateTime result = start == null ? null : unit.addTo(start, values[1]);
+    if (result != null && result.getYear() == 0) {
+      throw SqlError.unsupported("dates in the year 0");
+    }
     if (result == null || !Temporals.isInRange(result)) {
+      if (start != null) {
+        Warnings.raiseWarning(
+            QueryError.DATETIME_OVERFLOW, "Datetime function: datetime field overflow");
+      }
       return null;
     }
     if (values[2] instanceof String text) {
       boolean isDate = unit.isDateUnit() && Temporals.isDateWithoutTime(text);
-      return unit == IntervalUnit.MICROSECOND
-          ? Temporals.format(result, SqlType.MAX_SECONDS_SCALE)
-          : TextFormat.toText(isDate ? result.toLocalDate() : result);
+      return TextFormat.toText(isDate ? result.toLocalDate() : result);
     }
     return Temporals.convert(call.type(), result);
   }
@@ -53,6 +62,9 @@ final class DateFunctions {
   static Object getTimeDifference(Call call, Object[] values) {
     long limit = Temporals.toMicros(Temporals.MAX_TIME);
     long micros = Temporals.toMicros(values[0]) - Temporals.toMicros(values[1]);
+    if (Math.abs(micros) > limit) {
+      Conversions.raiseTruncation("time", Duration.of(micros, ChronoUnit.MICROS));
+    }
     return Temporals.fromMicros(call.type(), Math.clamp(micros, -limit, limit));
   }
 
@@ -68,7 +80,8 @@ final class DateFunctions {
   }
 
   static Object toUnixTime(Call call, Object[] values) {
-    long micros = Temporals.toMicros(values[0]);
+    Object dateTime = Conversions.convertToTemporal(Coercions.PRECISE_DATETIME, values[0]);
+    long micros = dateTime == null ? 0 : Temporals.toMicros(dateTime);
     long seconds = micros / Temporals.MICROS_PER_SECOND;
     boolean isInRange = seconds > 0 && seconds <= MAX_UNIX_SECONDS;
     return call.type().kind() == TypeKind.DECIMAL

@@ -32,8 +32,9 @@ final class FunctionBinder {
       case "IF" -> bindCase(List.of(arguments.requireCount(3).get(0)), values.subList(1, 3));
       case "IFNULL" -> bindChoice(Operator.COALESCE, arguments.requireCount(2));
       case "COALESCE" -> bindChoice(Operator.COALESCE, arguments.requireCount(1, UNLIMITED));
+      case "ANY_VALUE" -> bindChoice(Operator.ANY_VALUE, arguments.requireCount(1));
       case "NULLIF" -> bindNullIf(arguments.requireCount(2));
-      case "ISNULL" -> Call.of(Operator.IS_NULL, SqlType.BOOLEAN, arguments.getOnly());
+      case "ISNULL" -> Call.of(Operator.IS_NULL, SqlType.TRUTH_VALUE, arguments.getOnly());
       case "GREATEST", "LEAST" -> bindExtreme(arguments.requireCount(2, UNLIMITED));
 
       case "ABS" -> arithmetic.bindAbsoluteValue(arguments.getOnly());
@@ -76,7 +77,7 @@ final class FunctionBinder {
       case "LENGTH", "OCTET_LENGTH" ->
           Call.of(Operator.CHAR_LENGTH, SqlType.BIGINT, toBytes(arguments.getOnly()));
       case "SPACE" -> bindCall("REPEAT", List.of(Constant.of(" "), arguments.getOnly()));
-      case "STRCMP" -> withIntegerResult(bindOnStrings(Operator.STRCMP, arguments.requireCount(2)));
+      case "STRCMP" -> bindStringComparison(arguments.requireCount(2));
       case "ASCII" -> Call.of(Operator.ASCII, SqlType.BIGINT, toBytes(arguments.getOnly()));
       case "FIELD" -> bindField(arguments.requireCount(2, UNLIMITED).values());
       case "MD5" -> bindDigest("MD5", arguments.getOnly());
@@ -87,7 +88,7 @@ final class FunctionBinder {
 
       case "JSON_EXTRACT" -> bindJson(SqlType.JSON, arguments.requireCount(2, UNLIMITED));
       case "JSON_LENGTH" -> bindJson(SqlType.BIGINT, arguments.requireCount(1, 2));
-      case "JSON_VALID" -> bindJson(SqlType.BOOLEAN, arguments.requireCount(1));
+      case "JSON_VALID" -> bindJson(SqlType.TRUTH_VALUE, arguments.requireCount(1));
       case "JSON_UNQUOTE" -> bindJson(SqlType.ofString(Collation.BIN), arguments.requireCount(1));
 
       case "DATABASE", "SCHEMA" -> bindSessionValue(SessionValue.DATABASE, arguments);
@@ -101,27 +102,29 @@ final class FunctionBinder {
 
   /** {@code results} has one more element than {@code conditions}: that of ELSE. */
   Call bindCase(List<BoundExpression> conditions, List<BoundExpression> results) {
-    SqlType type = Coercions.getCommonType(results);
+    SqlType type = CommonType.resolve(results);
     List<BoundExpression> operands = new ArrayList<>();
     for (int index = 0; index < results.size(); index++) {
       if (index < conditions.size()) {
         operands.add(coercions.toNumber(conditions.get(index)));
       }
-      operands.add(coercions.convert(results.get(index), type));
+      operands.add(coercions.convertBranch(results.get(index), type));
     }
     return new Call(Operator.CASE, type, operands);
   }
 
   private Call bindChoice(Operator operator, Arguments arguments) {
-    SqlType type = Coercions.getCommonType(arguments.values());
+    SqlType type = CommonType.resolve(arguments.values());
     return new Call(operator, type, coercions.convertAll(arguments.values(), type));
   }
 
   private Call bindNullIf(Arguments arguments) {
     BoundExpression value = comparisons.countRepetition(arguments.get(0));
+    // MySQL makes a date or time a string here.
+    boolean isText = value.type().getFamily().isTemporal() || value.type().equals(SqlType.YEAR);
     return bindCase(
         List.of(comparisons.bindComparison(Operator.EQUAL, value, arguments.get(1))),
-        List.of(Constant.of(null), value));
+        List.of(new Constant(null, isText ? SqlType.STRING : SqlType.NULL), value));
   }
 
   /** MySQL's rules for GREATEST of mixed types differ between versions, so they are refused. */
@@ -147,22 +150,32 @@ final class FunctionBinder {
         || operands.stream().anyMatch(operand -> operand.type().getFamily().isTemporal())) {
       throw SqlError.unsupported("FIELD of dates, times or mixed types; add a CAST");
     }
+    SqlType first = operands.getFirst().type();
+    List<BoundExpression> compared =
+        first.getFamily().isStringOrBytes()
+            ? coercions.convertAll(operands, SqlType.ofString(first.collation()))
+            : operands;
     return bindCase(
-        comparisons.bindEqualities(operands).stream().map(comparisons::countRepetition).toList(),
+        comparisons.bindEqualities(compared).stream().map(comparisons::countRepetition).toList(),
         IntStream.rangeClosed(1, operands.size())
             .<BoundExpression>mapToObj(position -> Constant.of((long) position % operands.size()))
             .toList());
+  }
+
+  private Call bindStringComparison(Arguments arguments) {
+    if (arguments.values().stream()
+        .map(value -> value.type().getFamily())
+        .anyMatch(family -> family.isTemporal() || family.isNumber())) {
+      throw SqlError.unsupported("STRCMP of numbers, dates and times; add a CAST");
+    }
+    return withIntegerResult(bindOnStrings(Operator.STRCMP, arguments));
   }
 
   private Call bindLogarithm(Operator operator, Arguments arguments) {
     if (arguments.values().size() > 1) {
       throw SqlError.unsupported("LOG with a base; divide by LN(base)");
     }
-    BoundExpression number = coercions.convert(arguments.get(0), SqlType.DOUBLE);
-    return Call.of(
-        operator,
-        SqlType.DOUBLE,
-        coercions.isStrict() ? Call.of(Operator.REQUIRE_POSITIVE, SqlType.DOUBLE, number) : number);
+    return bindOnDoubles(operator, arguments);
   }
 
   private Call bindSha2(Arguments arguments) {
@@ -197,6 +210,7 @@ final class FunctionBinder {
             CollationResolution.resolve(
                 indexes.stream()
                     .filter(index -> !integers.contains(index))
+                    .filter(index -> CollationResolution.decidesCollation(operator, index))
                     .map(arguments::get)
                     .toList()));
     return new Call(

@@ -2,6 +2,7 @@ package io.cellgate.sql.expression;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cellgate.core.error.DatabaseException;
+import io.cellgate.sql.QueryError;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.type.Assignment;
 import io.cellgate.sql.type.JsonText;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class JsonFunctions {
   private static final Pattern PATH_STEP =
       Pattern.compile(
-          "\\G(?:\\.([\\p{L}_$][\\p{L}\\d_$]*+)|\\.\"([^\"\\\\]*+)\"|\\[\\s*(\\d{1,9})\\s*])\\s*");
+          "\\G\\s*(?:\\.([\\p{L}_$][\\p{L}\\d_$]*+)|\\.\"([^\"\\\\]*+)\"|\\[\\s*(?:(\\d{1,9})|last(?:\\s*-\\s*(\\d{1,9}))?)\\s*])\\s*");
 
   private JsonFunctions() {}
 
@@ -27,7 +28,7 @@ final class JsonFunctions {
   static Object unquote(Call call, Object[] values) {
     String text = (String) values[0];
     boolean isQuoted = text.length() >= 2 && text.startsWith("\"") && text.endsWith("\"");
-    return isQuoted ? JsonText.parse(text).textValue() : text;
+    return isQuoted ? parseArgument(text).textValue() : text;
   }
 
   static @Nullable Object getLength(Call call, Object[] values) {
@@ -44,9 +45,17 @@ final class JsonFunctions {
     }
   }
 
+  private static JsonNode parseArgument(String text) {
+    try {
+      return JsonText.parse(text);
+    } catch (DatabaseException e) {
+      throw QueryError.INVALID_JSON_ARGUMENT.toException(String.valueOf(e.getMessage()));
+    }
+  }
+
   /** Follows the path in the second value, if there is one, through the document in the first. */
   private static @Nullable JsonNode findNode(Object[] values) {
-    JsonNode node = JsonText.parse((String) values[0]);
+    JsonNode node = parseArgument((String) values[0]);
     String path = values.length > 1 ? ((String) values[1]).strip() : "$";
     if (!path.startsWith("$")) {
       throw createPathError(path);
@@ -55,10 +64,14 @@ final class JsonFunctions {
     int end = 1;
     while (step.find()) {
       end = step.end();
-      if (step.group(3) == null) {
+      if (step.group(1) != null || step.group(2) != null) {
         node = node.path(step.group(1) != null ? step.group(1) : step.group(2));
       } else {
-        int index = Integer.parseInt(step.group(3));
+        int index =
+            step.group(3) != null
+                ? Integer.parseInt(step.group(3))
+                : (node.isArray() ? node.size() - 1 : 0)
+                    - (step.group(4) == null ? 0 : Integer.parseInt(step.group(4)));
         // MySQL treats any other value as an array that holds only it.
         node = index == 0 && !node.isArray() ? node : node.path(index);
       }
@@ -70,7 +83,7 @@ final class JsonFunctions {
   }
 
   private static DatabaseException createPathError(String path) {
-    return Stream.of("*", "last", " to ", "\\").anyMatch(path::contains)
+    return Stream.of("*", " to ", "\\").anyMatch(path::contains)
         ? SqlError.unsupported("wildcards, ranges and escapes in JSON paths")
         : SqlError.INVALID_JSON_PATH.toException("Invalid JSON path " + Assignment.quote(path));
   }

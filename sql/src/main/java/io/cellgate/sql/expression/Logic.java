@@ -5,9 +5,11 @@ import io.cellgate.sql.type.SqlType;
 import io.cellgate.sql.type.Values;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Three-valued logic, comparisons and conditionals. */
@@ -100,6 +102,18 @@ final class Logic {
     };
   }
 
+  /** Returns whether operand {@code index} of a CASE is a result rather than a condition. */
+  static boolean isBranch(Call call, int index) {
+    return index % 2 == 1 || index == call.operands().size() - 1;
+  }
+
+  static List<BoundExpression> getBranches(Call call) {
+    return IntStream.range(0, call.operands().size())
+        .filter(index -> isBranch(call, index))
+        .mapToObj(call.operands()::get)
+        .toList();
+  }
+
   static @Nullable Object evaluateCase(Call call, Row row, @Nullable Object[] parameters) {
     int lastIndex = call.operands().size() - 1;
     for (int index = 0; index < lastIndex; index += 2) {
@@ -120,11 +134,13 @@ final class Logic {
     return null;
   }
 
-  /** Returns the first of the highest values if {@code sign} is 1, or of the lowest if it is -1. */
+  /**
+   * Returns the last of the highest values if {@code sign} is 1, or else the first of the lowest.
+   */
   static Object findExtreme(Call call, Object[] values, int sign) {
     Object extreme = values[0];
     for (Object value : values) {
-      if (sign * Values.compareOperands(call.type(), value, extreme) > 0) {
+      if ((Values.compareOperands(call.type(), value, extreme) >= 0) == (sign > 0)) {
         extreme = value;
       }
     }

@@ -5,6 +5,7 @@ import static io.cellgate.sql.expression.StringFunctions.acceptBytes;
 
 import io.cellgate.sql.type.Numbers;
 import io.cellgate.sql.type.Row;
+import io.cellgate.sql.type.TextFormat;
 import io.cellgate.sql.type.Values;
 import java.math.RoundingMode;
 import java.util.Objects;
@@ -36,22 +37,28 @@ public enum Operator {
   /** Pairs of a condition and its result, then the result if no condition is true. */
   CASE(Logic::evaluateCase),
   COALESCE(Logic::evaluateCoalesce),
+  /** Its operand, which ONLY_FULL_GROUP_BY then accepts. */
+  ANY_VALUE(Logic::evaluateCoalesce),
   GREATEST(propagateNull((call, values) -> Logic.findExtreme(call, values, 1))),
   LEAST(propagateNull((call, values) -> Logic.findExtreme(call, values, -1))),
 
   /** An implicit conversion, which loses nothing that the result type can hold. */
   CONVERT(propagateNull(Conversions::convert)),
   /** An explicit CAST, which also fits the value to the length and range of the type. */
-  CAST(propagateNull(Conversions::cast)),
+  CAST(propagateNull(Casts::cast)),
   COLLATE(propagateNull(Conversions::convert)),
-  /** CONVERT that fails on a malformed value, as statements that write do. */
-  STRICT_CONVERT(propagateNull(Conversions::convertStrictly)),
+  /** CONVERT of a branch of CASE to the common type, which a further conversion replaces. */
+  BRANCH_CONVERT(propagateNull(Conversions::convert)),
+  /** The text of a DECIMAL parameter, which has the digits that the client sent. */
+  PLAIN_TEXT(propagateNull((_, values) -> TextFormat.toText(values[0]))),
+  /**
+   * Text or a floating-point number as the exact number that an integer column is compared with.
+   */
+  INTEGER_COMPARAND(propagateNull(Conversions::convertToIntegerComparand)),
   /** CONVERT to a date or time that refuses a malformed value. */
   COMPARISON_CONVERT(propagateNull(Conversions::convertForComparison)),
-  STRICT_CAST(propagateNull(Conversions::castStrictly)),
+
   ROUND_TO_SCALE(propagateNull(Conversions::roundToScale)),
-  REQUIRE_NONZERO(propagateNull(Arithmetic::requireNonzero)),
-  REQUIRE_POSITIVE(propagateNull(Arithmetic::requirePositive)),
 
   ADD(propagateNull(Arithmetic::add)),
   SUBTRACT(propagateNull(Arithmetic::subtract)),

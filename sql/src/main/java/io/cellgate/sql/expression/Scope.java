@@ -19,4 +19,9 @@ public interface Scope {
   default Collation getConnectionCollation() {
     return Collation.DEFAULT;
   }
+
+  /** Returns null unless this binding derives the parameter types of a prepared statement. */
+  default @Nullable ParameterInference getParameterInference() {
+    return null;
+  }
 }

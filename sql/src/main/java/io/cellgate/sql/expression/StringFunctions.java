@@ -2,7 +2,10 @@ package io.cellgate.sql.expression;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.cellgate.sql.QueryError;
 import io.cellgate.sql.SqlError;
+import io.cellgate.sql.Warnings;
+import io.cellgate.sql.type.Assignment;
 import io.cellgate.sql.type.Row;
 import io.cellgate.sql.type.TypeFamily;
 import io.cellgate.sql.type.Values;
@@ -105,8 +108,11 @@ final class StringFunctions {
     long length = (Long) values[1];
     String padding = (String) values[2];
     long missingCount = Math.max(0, length) - countCharacters(text);
-    if (length < 0 || (missingCount > 0 && padding.isEmpty())) {
+    if (length < 0) {
       return null;
+    }
+    if (missingCount > 0 && padding.isEmpty()) {
+      return "";
     }
     if (missingCount <= 0) {
       return getPrefix(text, length);
@@ -152,9 +158,13 @@ final class StringFunctions {
 
   static @Nullable Object parseHex(Call call, Object[] values) {
     String digits = (String) decodeBytes(values[0]);
-    return digits.chars().allMatch(HexFormat::isHexDigit)
-        ? HexFormat.of().parseHex(digits.length() % 2 == 0 ? digits : "0" + digits)
-        : null;
+    if (!digits.chars().allMatch(HexFormat::isHexDigit)) {
+      Warnings.raiseWarning(
+          QueryError.INCORRECT_FUNCTION_ARGUMENT,
+          "Incorrect string value: " + Assignment.quote(values[0]) + " for function unhex");
+      return null;
+    }
+    return HexFormat.of().parseHex(digits.length() % 2 == 0 ? digits : "0" + digits);
   }
 
   static void checkLength(long length) {

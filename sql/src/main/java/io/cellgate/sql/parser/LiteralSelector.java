@@ -23,6 +23,7 @@ final class LiteralSelector {
     "ROUND",
     "TRUNCATE",
     "SHA2",
+    "UNIX_TIMESTAMP",
     "NOW",
     "SYSDATE",
     "CURTIME",

@@ -1,15 +1,23 @@
 package io.cellgate.sql.plan;
 
 import io.cellgate.sql.catalog.Catalog;
+import io.cellgate.sql.expression.BoundExpression;
+import io.cellgate.sql.expression.ParameterSlot;
 import io.cellgate.sql.type.Collation;
-import io.cellgate.sql.type.SqlType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What a statement's names and parameters refer to. {@code database} is the current one. */
+/**
+ * What a statement's names and parameters refer to.
+ *
+ * @param database the current one
+ * @param parameters each a {@link ParameterSlot}, or a conversion of one
+ * @param requiresFullGroupBy whether {@code sql_mode} has ONLY_FULL_GROUP_BY
+ */
 public record PlanContext(
     Catalog catalog,
     @Nullable String database,
-    List<SqlType> parameterTypes,
+    List<BoundExpression> parameters,
     Collation connectionCollation,
+    boolean requiresFullGroupBy,
     VariableReader variables) {}

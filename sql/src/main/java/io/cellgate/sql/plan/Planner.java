@@ -6,6 +6,8 @@ import io.cellgate.sql.ast.Select;
 import io.cellgate.sql.ast.SessionStatement;
 import io.cellgate.sql.ast.ShowStatement;
 import io.cellgate.sql.ast.Statement;
+import io.cellgate.sql.expression.ParameterInference;
+import io.cellgate.sql.expression.ParameterSignature;
 import io.cellgate.sql.type.SqlType;
 import java.util.List;
 import java.util.stream.Stream;
@@ -21,14 +23,24 @@ public final class Planner {
 
   /** Throws a {@link DatabaseException} if {@code statement} is invalid or not supported. */
   public static Plan createPlan(Statement statement, PlanContext context) {
-    StatementBinder binder = new StatementBinder(context, !(statement instanceof Select));
+    return createPlan(statement, new StatementBinder(context, null));
+  }
+
+  /** Derives the parameter types of a prepared statement; those in {@code context} are unused. */
+  public static ParameterSignature deriveSignature(Statement statement, PlanContext context) {
+    ParameterInference inference = new ParameterInference(context.parameters().size());
+    createPlan(statement, new StatementBinder(context, inference));
+    return inference.createSignature();
+  }
+
+  private static Plan createPlan(Statement statement, StatementBinder binder) {
     return switch (statement) {
       case Select select -> new SelectPlanner(select, binder).createPlan();
       case Statement.Insert insert -> new InsertPlanner(insert, binder).createPlan();
       case Statement.Update update -> ModifyPlanner.planUpdate(update, binder);
       case Statement.Delete delete -> ModifyPlanner.planDelete(delete, binder);
       case Statement.Explain explain -> {
-        Plan plan = createPlan(explain.statement(), context);
+        Plan plan = createPlan(explain.statement(), binder);
         yield new Plan(
             EXPLAIN_COLUMNS,
             Plan.Access.ROUTER,

@@ -99,7 +99,7 @@ final class SelectList {
     return key;
   }
 
-  /** A name in HAVING means a column of GROUP BY, else a result column, else any column. */
+  /** A name in HAVING means a column of GROUP BY, else a result column. */
   BoundExpression bindHaving(Expression condition, List<BoundExpression> groupKeys) {
     String clause = "having clause";
     NameResolver resolver =
@@ -109,7 +109,12 @@ final class SelectList {
           }
           BoundExpression output = findOutput(name, clause);
           if (output == null) {
-            return scope.getColumn(name, clause).toExpression();
+            BoundExpression column = scope.getColumn(name, clause).toExpression();
+            if (!groupKeys.contains(column) && !outputs.contains(column)) {
+              throw SqlError.UNKNOWN_COLUMN.toException(
+                  "Unknown column '%s' in '%s'".formatted(name.name(), clause));
+            }
+            return column;
           }
           return scope.columns().stream()
               .filter(column -> column.hasName(name.name()))
@@ -147,7 +152,9 @@ final class SelectList {
     return new ResultColumn(
         name,
         output.type(),
-        hasEmptyGroup || table.outer() || column.getDefinition().nullable(),
+        hasEmptyGroup
+            || scope.tables().get(from.findTableIndex(slot.slot())).outer()
+            || column.getDefinition().nullable(),
         from.getInlineRows() == null
             ? new ResultColumn.Origin(table.getDefinition(), table.alias(), column.column())
             : null);

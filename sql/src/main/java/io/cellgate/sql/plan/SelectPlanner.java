@@ -1,8 +1,10 @@
 package io.cellgate.sql.plan;
 
+import io.cellgate.sql.QueryError;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.Select;
 import io.cellgate.sql.expression.Aggregate;
+import io.cellgate.sql.expression.Binder;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.ColumnSlot;
 import io.cellgate.sql.program.Aggregation;
@@ -37,7 +39,26 @@ final class SelectPlanner {
     selectList = new SelectList(select.items(), from, binder);
     groupKeys = select.groupBy().stream().map(selectList::bindGroupKey).distinct().toList();
     having = select.having() == null ? null : selectList.bindHaving(select.having(), groupKeys);
+    boolean isAggregated = isGrouped();
     sortKeys = select.orderBy().stream().map(selectList::bindOrderItem).toList();
+    if (isGrouped() && !isAggregated) {
+      throw QueryError.AGGREGATE_ONLY_IN_ORDER_BY.toException(
+          "ORDER BY contains an aggregate function and applies to the result of a non-aggregated query");
+    }
+    // Tables of information_schema declare no keys, from which other columns could follow.
+    if (isAggregated && binder.requiresFullGroupBy() && from.getInlineRows() == null) {
+      checkGrouping();
+    }
+  }
+
+  private void checkGrouping() {
+    GroupingCheck check = new GroupingCheck(from, groupKeys);
+    List<BoundExpression> outputs = selectList.getOutputs();
+    check.checkClause("SELECT list", outputs, List.of());
+    if (!groupKeys.isEmpty()) {
+      check.checkClause(
+          "ORDER BY clause", sortKeys.stream().map(SortKey::expression).toList(), outputs);
+    }
   }
 
   Plan createPlan() {
@@ -78,7 +99,7 @@ final class SelectPlanner {
         !join.sorted() || !ShardRouting.isSingleShard(route, join.scans().getFirst());
     Projection projection =
         new Projection(
-            selectList.getOutputs(),
+            getResultValues(true),
             needsKeys ? sortKeys : List.of(),
             join.sorted(),
             select.distinct());
@@ -107,7 +128,7 @@ final class SelectPlanner {
         new Aggregation(
             orderedGroupKeys,
             columns.stream().map(ColumnSlot::slot).toList(),
-            aggregates,
+            AggregateRules.adjustAggregates(aggregates, from, !groupKeys.isEmpty(), join.sorted()),
             from.getSlotCount(),
             join.sorted() && !groupKeys.isEmpty(),
             join.sorted() && extremeKey != null);
@@ -117,7 +138,10 @@ final class SelectPlanner {
                 && sortKeys.equals(orderedGroupKeys.subList(0, sortKeys.size())));
     Projection projection =
         new Projection(
-            selectList.getOutputs(), sorted ? List.of() : sortKeys, sorted, select.distinct());
+            getResultValues(groupKeys.isEmpty()),
+            sorted ? List.of() : sortKeys,
+            sorted,
+            select.distinct());
     Route route = ShardRouting.createRoute(from, join.scans().getFirst());
     return createQuery(route, join, aggregation, nodeOutputs, having, projection);
   }
@@ -151,6 +175,13 @@ final class SelectPlanner {
         projection,
         binder.bindRowCount(select.limit()),
         binder.bindRowCount(select.offset()));
+  }
+
+  /** Rows that MySQL does not stream pass through a temporary table, whose columns fix the text. */
+  private List<BoundExpression> getResultValues(boolean isStreamed) {
+    return isStreamed && !select.distinct()
+        ? selectList.getOutputs().stream().map(Binder::toResultText).toList()
+        : selectList.getOutputs();
   }
 
   private Stream<BoundExpression> getProjectedExpressions() {
@@ -203,9 +234,12 @@ final class SelectPlanner {
     if (selectList.getOutputs().contains(expression)) {
       return;
     }
-    if (expression instanceof ColumnSlot) {
-      throw SqlError.unsupported(
-          "DISTINCT with ORDER BY on a value that is not in the select list");
+    if (expression instanceof ColumnSlot column) {
+      String cause = "DISTINCT with ORDER BY on a value that is not in the select list";
+      throw binder.requiresFullGroupBy() && column.slot() < from.getSlotCount()
+          ? QueryError.ORDER_NOT_IN_DISTINCT.toException(
+              cause + " is incompatible with sql_mode=only_full_group_by")
+          : SqlError.unsupported(cause);
     }
     expression.getOperands().forEach(this::requireComputableFromOutputs);
   }

@@ -8,6 +8,7 @@ import io.cellgate.sql.ast.TableName;
 import io.cellgate.sql.expression.Binder;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.Constant;
+import io.cellgate.sql.expression.ParameterInference;
 import io.cellgate.sql.expression.ParameterSlot;
 import io.cellgate.sql.expression.Scope;
 import io.cellgate.sql.expression.SessionValue;
@@ -22,15 +23,19 @@ import org.jspecify.annotations.Nullable;
 /** Binds the expressions of one statement, and records the values that they need at run time. */
 final class StatementBinder {
   private final PlanContext context;
-  private final boolean strict;
+  private final @Nullable ParameterInference inference;
   private final List<SessionValue> sessionValues = new ArrayList<>();
   private final List<GuardedTable> tables = new ArrayList<>();
   private boolean cacheable = true;
 
-  /** {@code strict} makes division by zero and malformed values errors, as they are in writes. */
-  StatementBinder(PlanContext context, boolean strict) {
+  /** {@code inference} is null unless the binding only derives the types of parameters. */
+  StatementBinder(PlanContext context, @Nullable ParameterInference inference) {
     this.context = context;
-    this.strict = strict;
+    this.inference = inference;
+  }
+
+  boolean requiresFullGroupBy() {
+    return context.requiresFullGroupBy();
   }
 
   GuardedTable getTable(TableName name) {
@@ -50,7 +55,7 @@ final class StatementBinder {
 
   /** Binds LIMIT or OFFSET. */
   @Nullable BoundExpression bindRowCount(@Nullable Expression node) {
-    return node == null ? null : bind(node, _ -> null);
+    return node == null ? null : createBinder(_ -> null).bindWithActualType(node, SqlType.BIGINT);
   }
 
   Plan createPlan(List<ResultColumn> columns, Plan.Access access, Operation operation) {
@@ -76,21 +81,26 @@ final class StatementBinder {
           public Collation getConnectionCollation() {
             return context.connectionCollation();
           }
-        },
-        strict);
+
+          @Override
+          public @Nullable ParameterInference getParameterInference() {
+            return inference;
+          }
+        });
   }
 
   private BoundExpression allocateSlot(SessionValue value) {
     if (!sessionValues.contains(value)) {
       sessionValues.add(value);
     }
-    int slot = context.parameterTypes().size() + sessionValues.indexOf(value);
+    int slot = context.parameters().size() + sessionValues.indexOf(value);
     return new ParameterSlot(slot, value.getType());
   }
 
   private @Nullable BoundExpression resolveInAnyClause(Expression node) {
     return switch (node) {
-      case Parameter(int index) -> new ParameterSlot(index, context.parameterTypes().get(index));
+      case Parameter(int index) ->
+          inference == null ? context.parameters().get(index) : inference.getSlot(index);
       case SystemVariable(String name, boolean _) when name.equals("position_token") ->
           allocateSlot(SessionValue.POSITION_TOKEN);
       case SystemVariable _, UserVariable _ -> {

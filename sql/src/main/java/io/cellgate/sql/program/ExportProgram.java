@@ -7,10 +7,12 @@ import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.shard.ShardProgram;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.ShardView;
+import io.cellgate.sql.Warnings;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.schema.Keys;
 import io.cellgate.sql.schema.StoredRow;
 import io.cellgate.sql.schema.TableDefinition;
+import io.cellgate.sql.type.Row;
 import io.cellgate.sql.type.ValueBudget;
 import io.cellgate.sql.type.Values;
 import java.util.ArrayList;
@@ -75,7 +77,7 @@ public record ExportProgram(
         }
         scannedBytes += length;
         row.reset(rowBuffer, length);
-        if (filter == null || Values.isTrue(filter.evaluate(row, NO_PARAMETERS))) {
+        if (acceptsRow(row)) {
           for (ColumnRange range : ranges) {
             row.copyValues(range.first(), range.last(), output);
           }
@@ -122,5 +124,13 @@ public record ExportProgram(
         TableDefinition.readFrom(reader),
         reader.readList(ByteReader::readVarInt),
         reader.readBoolean() ? BoundExpression.readFrom(reader) : null);
+  }
+
+  /** Evaluates the filter as a SELECT does, in which a warning is no error. */
+  private boolean acceptsRow(Row row) {
+    BoundExpression condition = filter;
+    return condition == null
+        || new Warnings()
+            .callCollecting(() -> Values.isTrue(condition.evaluate(row, NO_PARAMETERS)));
   }
 }

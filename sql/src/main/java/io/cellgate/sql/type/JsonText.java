@@ -6,13 +6,14 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
-import com.fasterxml.jackson.databind.node.TextNode;
+import io.cellgate.core.codec.FloatingPointText;
 import io.cellgate.sql.SqlError;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.stream.Collectors;
@@ -21,16 +22,14 @@ import java.util.stream.Collectors;
 public final class JsonText {
   private static final int MAX_DEPTH = 100;
 
-  /** Numbers stay decimal, so that a document never loses digits. */
   private static final ObjectMapper MAPPER =
       JsonMapper.builder(
               JsonFactory.builder()
+                  .disable(JsonWriteFeature.WRITE_HEX_UPPER_CASE)
                   .streamReadConstraints(
                       StreamReadConstraints.builder().maxNestingDepth(MAX_DEPTH).build())
                   .build())
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-          .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
           .build();
 
   private static final Comparator<byte[]> KEY_ORDER =
@@ -67,9 +66,35 @@ public final class JsonText {
     if (node.isObject()) {
       return node.propertyStream()
           .sorted(Comparator.comparing(member -> member.getKey().getBytes(UTF_8), KEY_ORDER))
-          .map(member -> new TextNode(member.getKey()) + ": " + format(member.getValue()))
+          .map(member -> quoteString(member.getKey()) + ": " + format(member.getValue()))
           .collect(Collectors.joining(", ", "{", "}"));
     }
-    return node.toString();
+    if (node.isTextual()) {
+      return quoteString(node.textValue());
+    }
+    return isDouble(node) ? formatDouble(node.doubleValue()) : node.toString();
+  }
+
+  /** MySQL keeps the integers that fit 64 bits, and every other number as a DOUBLE. */
+  private static boolean isDouble(JsonNode node) {
+    return node.isFloatingPointNumber()
+        || (node.isBigInteger() && !Numbers.isAboveSignedRange(node.decimalValue()));
+  }
+
+  private static String formatDouble(double value) {
+    if (Double.isInfinite(value)) {
+      throw SqlError.INVALID_JSON.toException(
+          "Invalid JSON text: a number is too big to be stored in a DOUBLE");
+    }
+    String text = FloatingPointText.formatExactly(value);
+    return text.contains(".") || text.contains("e") ? text : text + ".0";
+  }
+
+  private static String quoteString(String text) {
+    try {
+      return MAPPER.writeValueAsString(text);
+    } catch (JsonProcessingException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 }

@@ -100,7 +100,7 @@ public final class Numbers {
     return NUMBER.matcher(text).matches();
   }
 
-  static boolean startsWithNumber(String text) {
+  public static boolean startsWithNumber(String text) {
     return NUMBER.matcher(text).lookingAt();
   }
 

@@ -31,6 +31,14 @@ public record SqlType(
 
   public static final SqlType NULL = of(TypeKind.NULL, 0, 0);
   public static final SqlType BOOLEAN = of(TypeKind.TINYINT, 1, 0);
+
+  /** The type of a condition. Drivers would map TINYINT(1) to a Boolean. */
+  public static final SqlType TRUTH_VALUE = of(TypeKind.BIGINT, 1, 0);
+
+  /** The result of YEAR(). No column has it. */
+  public static final SqlType YEAR =
+      new SqlType(TypeKind.SMALLINT, 4, 0, true, Collation.BINARY, List.of());
+
   public static final SqlType BIGINT = ofInteger(TypeKind.BIGINT, false);
   public static final SqlType UNSIGNED_BIGINT = ofInteger(TypeKind.BIGINT, true);
   public static final SqlType FLOAT = of(TypeKind.FLOAT, 0, 0);
@@ -103,13 +111,6 @@ public record SqlType(
 
   private static int getSecondsScale(Object temporal) {
     return Temporals.toMicros(temporal) % Temporals.MICROS_PER_SECOND == 0 ? 0 : MAX_SECONDS_SCALE;
-  }
-
-  /** Returns a code that is equal for two values exactly when {@link #ofValue} is. */
-  public static byte getValueTypeCode(@Nullable Object value) {
-    SqlType type = ofValue(value);
-    int variant = type.unsigned || type.scale > 0 ? 32 : 0;
-    return (byte) (type.kind == TypeKind.DECIMAL ? 64 + type.scale : type.kind.ordinal() + variant);
   }
 
   public TypeFamily getFamily() {

@@ -67,6 +67,16 @@ public final class Temporals {
     return dateTime == null ? null : Duration.between(LocalTime.MIN, dateTime.toLocalTime());
   }
 
+  /** Returns the digits after the point of the seconds in {@code text}; 6 if it is no date. */
+  public static int countFractionDigits(String text) {
+    Matcher matcher = matchDateTime(text.strip());
+    if (matcher == null || toDateTime(text) == null) {
+      return SqlType.MAX_SECONDS_SCALE;
+    }
+    String digits = matcher.group(7);
+    return digits == null ? 0 : Math.min(digits.length(), SqlType.MAX_SECONDS_SCALE);
+  }
+
   public static boolean isDateWithoutTime(String text) {
     return DATE_WITHOUT_TIME.matcher(text).matches();
   }
@@ -181,9 +191,14 @@ public final class Temporals {
         : TextFormat.toText(value).strip();
   }
 
-  private static @Nullable LocalDateTime parseDateTime(String text) {
+  private static @Nullable Matcher matchDateTime(String text) {
     Matcher matcher = DELIMITED_DATETIME.matcher(text);
-    if (!matcher.matches() && !matcher.usePattern(COMPACT_DATETIME).matches()) {
+    return matcher.matches() || matcher.usePattern(COMPACT_DATETIME).matches() ? matcher : null;
+  }
+
+  private static @Nullable LocalDateTime parseDateTime(String text) {
+    Matcher matcher = matchDateTime(text);
+    if (matcher == null) {
       return null;
     }
     int year = parseGroup(matcher, 1);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.cellgate.core.codec.FloatingPointText;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Duration;
@@ -14,8 +15,6 @@ import java.util.Arrays;
 
 /** The form that values have in MySQL's text protocol, which is also how rows store them. */
 public final class TextFormat {
-  /** MySQL prints floating-point numbers without an exponent within this many digits. */
-  private static final int MAX_PLAIN_DIGITS = 15;
 
   private static final int MAX_SAFE_LONG_DIGITS = 18;
 
@@ -30,10 +29,23 @@ public final class TextFormat {
         : formatString(type, value).getBytes(UTF_8);
   }
 
+  /** Returns the bytes of {@code value} converted to a string. */
+  public static byte[] convertToBytes(SqlType type, Object value) {
+    return switch (type.kind()) {
+      case FLOAT -> toBytes((float) Numbers.toDouble(value));
+      case DOUBLE -> toBytes(Numbers.toDouble(value));
+      default -> format(type, value);
+    };
+  }
+
   /** Formats {@code value} with the scale of {@code type}. */
   public static String formatString(SqlType type, Object value) {
     if (type.kind() == TypeKind.DECIMAL) {
       return Numbers.toDecimal(value).setScale(type.scale(), RoundingMode.HALF_UP).toPlainString();
+    }
+    if (value instanceof Float || value instanceof Double) {
+      // A FLOAT keeps all its digits here. Only the text protocol rounds it.
+      return FloatingPointText.formatExactly((Number) value);
     }
     return type.getFamily().isTemporal() ? Temporals.format(value, type.scale()) : toText(value);
   }
@@ -44,7 +56,8 @@ public final class TextFormat {
       case String text -> text;
       case byte[] _, HexadecimalValue _ -> new String(toBytes(value), UTF_8);
       case BigDecimal decimal -> decimal.toPlainString();
-      case Float _, Double _ -> formatFloatingPoint(value.toString());
+      case Float single -> FloatingPointText.formatFloatAsString(single);
+      case Double number -> FloatingPointText.formatAsString(number);
       case LocalDate _, LocalDateTime _, Duration _ ->
           Temporals.format(value, SqlType.ofValue(value).scale());
       default -> value.toString();
@@ -126,15 +139,5 @@ public final class TextFormat {
       value = value * 10 + buffer[index] - '0';
     }
     return value;
-  }
-
-  private static String formatFloatingPoint(String shortestDigits) {
-    BigDecimal decimal = new BigDecimal(shortestDigits).stripTrailingZeros();
-    int exponent = decimal.precision() - decimal.scale() - 1;
-    boolean isPlain =
-        exponent >= -MAX_PLAIN_DIGITS && (exponent < MAX_PLAIN_DIGITS || decimal.scale() > 0);
-    return isPlain
-        ? decimal.toPlainString()
-        : decimal.scaleByPowerOfTen(-exponent).toPlainString() + "e" + exponent;
   }
 }

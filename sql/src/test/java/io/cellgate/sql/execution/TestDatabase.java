@@ -18,6 +18,7 @@ import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.catalog.AutoIncrementAllocator;
 import io.cellgate.sql.catalog.CatalogCache;
 import io.cellgate.sql.catalog.DdlExecutor;
+import io.cellgate.sql.expression.ParameterSlot;
 import io.cellgate.sql.expression.SessionValue;
 import io.cellgate.sql.metadata.MetadataQueries;
 import io.cellgate.sql.parser.NormalizedStatement;
@@ -37,10 +38,8 @@ import io.cellgate.sql.testing.MemoryCluster;
 import io.cellgate.sql.testing.TestLoop;
 import io.cellgate.sql.type.Collation;
 import io.cellgate.sql.type.Literals;
-import io.cellgate.sql.type.SqlType;
 import java.time.Duration;
 import java.time.LocalDateTime;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
@@ -99,7 +98,7 @@ final class TestDatabase implements StatementEnvironment {
     byte[] text = sql.getBytes(UTF_8);
     NormalizedStatement normalized = new Normalizer().normalize(text, 0, text.length);
     Object[] parameters = normalized.getParameters().stream().map(Literals::toValue).toArray();
-    List<SqlType> types = Arrays.stream(parameters).map(SqlType::ofValue).toList();
+
     Statement statement = normalized.parse();
     if (MetadataQueries.isMetadataQuery(statement, "app")) {
       statement = MetadataQueries.rewrite(statement, catalogCache.getCatalog(), "app", "root");
@@ -107,7 +106,13 @@ final class TestDatabase implements StatementEnvironment {
     Plan plan =
         Planner.createPlan(
             statement,
-            new PlanContext(catalogCache.getCatalog(), "app", types, Collation.DEFAULT, _ -> 7L));
+            new PlanContext(
+                catalogCache.getCatalog(),
+                "app",
+                ParameterSlot.ofValues(parameters),
+                Collation.DEFAULT,
+                true,
+                _ -> 7L));
     ExecutionContext context =
         session != null
             ? new ExecutionContext(this, session, false, parameters)

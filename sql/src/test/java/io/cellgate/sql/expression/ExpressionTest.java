@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.error.DatabaseException;
+import io.cellgate.sql.Warnings;
 import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.ast.TypeName;
 import io.cellgate.sql.parser.Parser;
@@ -90,10 +91,14 @@ class ExpressionTest {
   }
 
   private static String evaluateCase(String text) {
+    return new Warnings()
+        .setStrict(text.contains(" <- ") || text.startsWith("strict "))
+        .callCollecting(() -> evaluateInScope(text));
+  }
+
+  private static String evaluateInScope(String text) {
     String[] assignment = text.split(" <- ", 2);
-    Binder binder =
-        new Binder(
-            new TestScope(SqlType.NULL), assignment.length > 1 || text.startsWith("strict "));
+    Binder binder = new Binder(new TestScope(SqlType.NULL));
     try {
       if (assignment.length > 1) {
         SqlType type = resolveType(assignment[0]);

@@ -1,0 +1,126 @@
+package io.cellgate.cli.differential;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.cellgate.cli.harness.ProtocolClient;
+import io.cellgate.cli.harness.WireParameter;
+import io.cellgate.mysql.FieldType;
+import io.cellgate.sql.type.Temporals;
+import java.math.BigInteger;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** A statement in the text protocol, or if {@code prepared} in the binary one. */
+record ClientRequest(String sql, boolean prepared, List<WireParameter> parameters) {
+  /**
+   * The first alternative matches the literals that are syntax, so that they stay. So do those in
+   * CAST to TIME, NULLIF, MIN, MAX, JSON_VALID and calls inside HOUR and the like, where MySQL
+   * treats parameters in ways that cellgate does not follow.
+   */
+  private static final Pattern LITERAL =
+      Pattern.compile(
+          "(?<syntax>(?:DECIMAL|CHAR|TIME)\\([\\d,]+\\)|(?:LIMIT|OFFSET|BY) \\d+(?:, \\d+)?"
+              + "|(?:ESCAPE |_binary|\\bx)'[^']*'|\\b0x\\w+|, 256\\)|CAST\\([^(]* AS TIME\\(1|NULLIF\\('[^']*'|(?:MIN|MAX|(?:HOUR|MINUTE|SECOND)\\(\\w+)\\([^)]*|JSON_VALID\\(.*)"
+              + "|(?:\\b(?<temporal>DATE|TIMESTAMP|TIME) )?'(?<text>(?:[^'\\\\]|''|\\\\.)*)'"
+              + "|(?<![\\w.])(?<number>-?\\d+(?:\\.\\d+)?(?:e\\d+)?)\\b");
+
+  static ClientRequest ofText(String sql) {
+    return new ClientRequest(sql, false, List.of());
+  }
+
+  /** Turns about half of the literals into parameters, each of a wire type that can express it. */
+  static ClientRequest ofPrepared(String sql, Random random) {
+    // In these, NULL or bytes could add a second cause of failure.
+    boolean keepsText = !sql.startsWith("SELECT") || sql.contains("JSON") || sql.contains("TIME");
+    List<WireParameter> parameters = new ArrayList<>();
+    String template =
+        LITERAL
+            .matcher(sql)
+            .replaceAll(literal -> {
+              if (literal.group("syntax") != null
+                  || literal.group().contains("\\")
+                  || random.nextBoolean()) {
+                return Matcher.quoteReplacement(literal.group());
+              }
+              List<WireParameter> forms = listForms(literal, keepsText);
+              WireParameter form = forms.get(random.nextInt(forms.size()));
+              // The last digits of a floating-point sum depend on the order of the rows.
+              boolean isInexactSum =
+                  form.value() instanceof Double && sql.matches(".*(SUM|AVG)\\(.*");
+              parameters.add(isInexactSum ? forms.getFirst() : form);
+              return "?";
+            });
+    return new ClientRequest(template, true, parameters);
+  }
+
+  ProtocolClient.Response send(ProtocolClient client) {
+    return prepared ? client.execute(sql, parameters) : client.query(sql);
+  }
+
+  @Override
+  public String toString() {
+    return prepared ? sql + " with " + parameters : sql;
+  }
+
+  private static List<WireParameter> listForms(MatchResult literal, boolean keepsText) {
+    if (literal.group("number") != null) {
+      return listNumberForms(literal.group("number"));
+    }
+    String text = literal.group("text").replace("''", "'");
+    WireParameter string = WireParameter.ofString(text);
+    return switch (literal.group("temporal")) {
+      case null ->
+          List.of(
+                  string,
+                  string,
+                  string,
+                  WireParameter.of(FieldType.STRING, text),
+                  WireParameter.of(FieldType.VARCHAR, text),
+                  WireParameter.of(FieldType.BLOB, text.getBytes(UTF_8)),
+                  WireParameter.of(FieldType.NULL, null))
+              .subList(0, keepsText ? 5 : 7);
+      case "DATE" -> List.of(string, WireParameter.of(FieldType.DATE, LocalDate.parse(text)));
+      case "TIME" -> List.of(string, WireParameter.of(FieldType.TIME, Temporals.toTime(text)));
+      default ->
+          List.of(
+              string,
+              WireParameter.of(FieldType.DATETIME, Temporals.toDateTime(text)),
+              WireParameter.of(FieldType.TIMESTAMP, Temporals.toDateTime(text)));
+    };
+  }
+
+  private static List<WireParameter> listNumberForms(String text) {
+    List<WireParameter> forms = new ArrayList<>();
+    double number = Double.parseDouble(text);
+    forms.add(WireParameter.ofString(text));
+    forms.add(WireParameter.ofString(text));
+    forms.add(WireParameter.of(FieldType.DOUBLE, number));
+    if ((float) number == number) {
+      forms.add(WireParameter.of(FieldType.FLOAT, number));
+    }
+    if (!text.contains("e")) {
+      forms.add(WireParameter.of(FieldType.DECIMAL, text));
+    }
+    if (text.matches("-?\\d+")) {
+      BigInteger integer = new BigInteger(text);
+      for (FieldType type :
+          List.of(FieldType.TINY, FieldType.SHORT, FieldType.LONG, FieldType.LONGLONG)) {
+        int bitCount = Byte.SIZE * type.getIntegerLength();
+        if (integer.bitLength() < bitCount) {
+          forms.add(WireParameter.of(type, integer));
+        }
+        if (type == FieldType.LONGLONG
+            && integer.signum() >= 0
+            && integer.bitLength() <= bitCount) {
+          forms.add(new WireParameter(type, true, integer));
+        }
+      }
+    }
+    return forms;
+  }
+}

@@ -1,0 +1,91 @@
+package io.cellgate.cli.differential;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.cellgate.cli.harness.MySqlServer;
+import io.cellgate.cli.harness.ProtocolClient;
+import io.cellgate.cli.harness.TestCluster;
+import io.cellgate.cli.harness.WireParameter;
+import io.cellgate.mysql.FieldType;
+import java.io.IOException;
+import java.io.InputStream;
+import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.util.Arrays;
+import java.util.stream.Collectors;
+import org.assertj.core.api.SoftAssertions;
+import org.junit.jupiter.api.Test;
+
+/** Fixed expectations about values. They run on MySQL too, which shows that they are MySQL's. */
+class ValuesIT {
+  private static final String DATABASE = "fixed_values";
+
+  @Test
+  void cellgateGivesTheExpectedValues() throws IOException {
+    TestCluster cluster = TestCluster.getShared();
+    checkServer(cluster.getPort("a"), cluster.getPassword());
+  }
+
+  @Test
+  void mySqlGivesTheExpectedValues() throws IOException {
+    checkServer(MySqlServer.getShared().getPort(), "");
+  }
+
+  private static void checkServer(int port, String password) throws IOException {
+    try (ProtocolClient client = new ProtocolClient(port, password);
+        InputStream script = ValuesIT.class.getResourceAsStream("values.txt")) {
+      client.requireSuccess("CREATE DATABASE " + DATABASE);
+      client.requireSuccess("USE " + DATABASE);
+      SoftAssertions assertions = new SoftAssertions();
+      new String(script.readAllBytes(), UTF_8)
+          .lines()
+          .filter(line -> !line.isEmpty() && !line.startsWith("#"))
+          .map(line -> line.split(" => ", 2))
+          .forEach(parts ->
+              assertions
+                  .assertThat(runStatement(client, parts[0]))
+                  .as(parts[0])
+                  .isEqualTo(parts.length > 1 ? parts[1] : ""));
+      client.requireSuccess("DROP DATABASE " + DATABASE);
+      assertions.assertAll();
+    }
+  }
+
+  private static String runStatement(ProtocolClient client, String line) {
+    boolean showsTypes = line.startsWith("types ");
+    String[] parts = line.replaceFirst("^types ", "").split(" with ", 2);
+    ProtocolClient.Response response =
+        parts.length == 1
+            ? client.query(parts[0])
+            : client.execute(
+                parts[0],
+                Arrays.stream(parts[1].split("; ")).map(ValuesIT::parseParameter).toList());
+    if (response.errorCode() != 0) {
+      return "error " + response.errorCode();
+    }
+    if (showsTypes) {
+      return response.columns().stream()
+          .map(column -> column.type().name())
+          .collect(Collectors.joining(", "));
+    }
+    String rows =
+        response.rows().stream()
+            .map(row -> String.join(", ", row))
+            .collect(Collectors.joining("; "));
+    return response.warningCount() == 0
+        ? rows
+        : (rows + " warning " + client.query("SHOW WARNINGS").rows().getFirst().get(1)).strip();
+  }
+
+  private static WireParameter parseParameter(String text) {
+    String[] parts = text.split(":", 2);
+    FieldType type = FieldType.valueOf(parts[0]);
+    return WireParameter.of(
+        type,
+        switch (type) {
+          case LONGLONG, DOUBLE -> new BigDecimal(parts[1]);
+          case DATE -> LocalDate.parse(parts[1]);
+          default -> parts[1];
+        });
+  }
+}

@@ -1,0 +1,89 @@
+package io.cellgate.sql.expression;
+
+import io.cellgate.sql.SqlError;
+import io.cellgate.sql.type.SqlType;
+import io.cellgate.sql.type.TypeFamily;
+import io.cellgate.sql.type.TypeKind;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Derives the type of an expression, such as CASE, whose value is that of one of its operands. */
+final class CommonType {
+  private static final List<TypeKind> INTEGER_KINDS =
+      List.of(
+          TypeKind.TINYINT, TypeKind.SMALLINT, TypeKind.MEDIUMINT, TypeKind.INT, TypeKind.BIGINT);
+
+  private CommonType() {}
+
+  static SqlType resolve(List<BoundExpression> operands) {
+    List<SqlType> types =
+        operands.stream()
+            .map(BoundExpression::type)
+            .filter(type -> type.kind() != TypeKind.NULL)
+            .toList();
+    if (types.isEmpty()) {
+      return SqlType.NULL;
+    }
+    SqlType first = types.getFirst();
+    int scale = types.stream().mapToInt(SqlType::scale).max().orElse(0);
+    if (types.stream().allMatch(SqlType.JSON::equals)
+        || (first.getFamily().isNumber()
+            && first.kind() != TypeKind.BIT
+            && types.stream().allMatch(first::equals))) {
+      return first;
+    }
+    if (allMatch(types, TypeFamily::isNumber)) {
+      return resolveNumber(types, scale);
+    }
+    if (!allMatch(types, TypeFamily::isTemporal)) {
+      return SqlType.ofString(CollationResolution.resolve(operands));
+    }
+    if (!allMatch(types, family -> family == first.getFamily())) {
+      throw SqlError.unsupported("mixing TIME and date results");
+    }
+    boolean hasOneKind = types.stream().allMatch(type -> type.kind() == first.kind());
+    return SqlType.of(hasOneKind ? first.kind() : TypeKind.DATETIME, 0, scale);
+  }
+
+  private static SqlType resolveNumber(List<SqlType> types, int scale) {
+    TypeKind kind = types.stream().map(SqlType::kind).reduce(CommonType::mergeKinds).orElseThrow();
+    if (kind == TypeKind.FLOAT && types.contains(SqlType.UNSIGNED_BIGINT)) {
+      return SqlType.DOUBLE;
+    }
+    if (kind.getFamily() != TypeFamily.INTEGER) {
+      return kind == TypeKind.DECIMAL ? SqlType.ofDecimal(scale) : SqlType.of(kind, 0, 0);
+    }
+    TypeKind widest = kind == TypeKind.BIT ? TypeKind.BIGINT : kind;
+    boolean isUnsigned = types.stream().allMatch(SqlType::unsigned);
+    if (isUnsigned || types.stream().noneMatch(type -> type.unsigned() && type.kind() == widest)) {
+      return SqlType.ofInteger(widest, isUnsigned);
+    }
+    // A signed type needs the next width to hold the unsigned values.
+    return widest == TypeKind.BIGINT
+        ? SqlType.ofDecimal(0)
+        : SqlType.ofInteger(INTEGER_KINDS.get(INTEGER_KINDS.indexOf(widest) + 1), false);
+  }
+
+  private static TypeKind mergeKinds(TypeKind left, TypeKind right) {
+    List<TypeKind> kinds = List.of(left, right);
+    if (kinds.contains(TypeKind.DOUBLE)) {
+      return TypeKind.DOUBLE;
+    }
+    if (kinds.contains(TypeKind.FLOAT)) {
+      // MySQL merges BIGINT and FLOAT to FLOAT, although it does not do so for INT.
+      return kinds.contains(TypeKind.INT) || kinds.contains(TypeKind.DECIMAL)
+          ? TypeKind.DOUBLE
+          : TypeKind.FLOAT;
+    }
+    if (kinds.contains(TypeKind.DECIMAL)) {
+      return TypeKind.DECIMAL;
+    }
+    return kinds.contains(TypeKind.BIT)
+        ? TypeKind.BIGINT
+        : INTEGER_KINDS.get(Math.max(INTEGER_KINDS.indexOf(left), INTEGER_KINDS.indexOf(right)));
+  }
+
+  private static boolean allMatch(List<SqlType> types, Predicate<TypeFamily> test) {
+    return types.stream().map(SqlType::getFamily).allMatch(test);
+  }
+}

@@ -1,0 +1,208 @@
+package io.cellgate.sql.expression;
+
+import io.cellgate.sql.ast.Expression;
+import io.cellgate.sql.ast.Expression.Parameter;
+import io.cellgate.sql.type.SqlType;
+import io.cellgate.sql.type.TypeKind;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Derives the type of each parameter of a prepared statement from its context, as MySQL 8 does: a
+ * parameter takes the type of the first other operand that has one, or else a default of its
+ * operator. An operator that has only such operands takes a type from its own context.
+ */
+public final class ParameterInference {
+  private static final SqlType DECIMAL = SqlType.ofDecimal(SqlType.MAX_SCALE);
+
+  private final @Nullable SqlType[] types;
+  private final ParameterSignature.Mode[] modes;
+
+  public ParameterInference(int parameterCount) {
+    types = new SqlType[parameterCount];
+    modes = new ParameterSignature.Mode[parameterCount];
+    Arrays.fill(modes, ParameterSignature.Mode.DERIVED);
+  }
+
+  public ParameterSlot getSlot(int index) {
+    return new ParameterSlot(index, Objects.requireNonNullElse(types[index], SqlType.STRING));
+  }
+
+  public ParameterSignature createSignature() {
+    return new ParameterSignature(
+        IntStream.range(0, types.length).<BoundExpression>mapToObj(this::getSlot).toList(),
+        List.of(modes));
+  }
+
+  void keepActualType(Parameter parameter) {
+    modes[parameter.index()] = ParameterSignature.Mode.ACTUAL;
+  }
+
+  void inheritType(Parameter parameter) {
+    modes[parameter.index()] = ParameterSignature.Mode.INHERITED;
+  }
+
+  /** Gives {@code type} to the parameters that decide the type of {@code node}, if it has none. */
+  void assignType(Expression node, SqlType type) {
+    if (!isUntyped(node)) {
+      return;
+    }
+    if (node instanceof Parameter(int index)) {
+      types[index] = widenType(type);
+    } else {
+      boolean isNumeric = !getDefaultType(node).equals(SqlType.STRING);
+      SqlType operandType = isNumeric && !type.getFamily().isNumber() ? getDefaultType(node) : type;
+      getTypeOperands(node).forEach(operand -> assignType(operand, operandType));
+    }
+  }
+
+  /** Types the operands of {@code node}. {@code getType} binds an operand that has a type. */
+  void inferOperands(Expression node, Function<Expression, SqlType> getType) {
+    assignType(node, getDefaultType(node));
+    shareType(getTypeOperands(node), getType, node instanceof Expression.Binary);
+    switch (node) {
+      case Expression.Binary binary -> inferBinary(binary, getType);
+      case Expression.In in ->
+          shareRowTypes(
+              Stream.concat(Stream.of(in.operand()), in.candidates().stream()).toList(), getType);
+      case Expression.Between(Expression value, Expression low, Expression high) ->
+          shareRowTypes(List.of(value, low, high), getType);
+      case Expression.Case caseNode -> {
+        Stream<Expression> conditions =
+            caseNode.branches().stream().map(Expression.When::condition);
+        if (caseNode.operand() == null) {
+          conditions.forEach(condition -> assignType(condition, SqlType.BIGINT));
+        } else {
+          shareRowTypes(Stream.concat(Stream.of(caseNode.operand()), conditions).toList(), getType);
+        }
+      }
+      case Expression.Call call -> inferArguments(call, getType);
+      default -> {}
+    }
+  }
+
+  private void inferBinary(Expression.Binary binary, Function<Expression, SqlType> getType) {
+    List<Expression> operands = List.of(binary.left(), binary.right());
+    switch (binary.operator()) {
+      case EQUAL, NULL_SAFE_EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL ->
+          shareRowTypes(operands, getType);
+      default -> operands.forEach(operand -> assignType(operand, SqlType.BIGINT));
+    }
+  }
+
+  private void inferArguments(Expression.Call call, Function<Expression, SqlType> getType) {
+    List<Expression> arguments = call.arguments();
+    if (call.name().equals("NULLIF") || call.name().equals("FIELD")) {
+      shareType(arguments, getType, false);
+    }
+    for (int index = 0; index < arguments.size(); index++) {
+      Expression argument = arguments.get(index);
+      assignType(
+          argument instanceof Expression.Interval interval ? interval.amount() : argument,
+          ArgumentTypes.getDefault(call, index));
+    }
+  }
+
+  /** Compared operands share a type, and compared rows do so for each element. */
+  private void shareRowTypes(List<Expression> operands, Function<Expression, SqlType> getType) {
+    if (!(operands.getFirst() instanceof Expression.Row(List<Expression> first))) {
+      shareType(operands, getType, false);
+      return;
+    }
+    for (int index = 0; index < first.size(); index++) {
+      List<Expression> column = new ArrayList<>();
+      for (Expression operand : operands) {
+        if (operand instanceof Expression.Row(List<Expression> elements)
+            && index < elements.size()) {
+          column.add(elements.get(index));
+        }
+      }
+      shareType(column, getType, false);
+    }
+  }
+
+  private void shareType(
+      List<Expression> operands, Function<Expression, SqlType> getType, boolean isArithmetic) {
+    if (operands.stream().noneMatch(this::isUntyped)) {
+      return;
+    }
+    SqlType type =
+        operands.stream()
+            .filter(operand -> !isUntyped(operand))
+            .findFirst()
+            .map(getType)
+            .orElse(SqlType.STRING);
+    SqlType shared = isArithmetic && type.getFamily().isTemporal() ? DECIMAL : type;
+    operands.forEach(operand -> assignType(operand, shared));
+  }
+
+  private boolean isUntyped(Expression node) {
+    if (node instanceof Parameter(int index)) {
+      return types[index] == null;
+    }
+    List<Expression> operands = getTypeOperands(node);
+    return !operands.isEmpty() && operands.stream().allMatch(this::isUntyped);
+  }
+
+  /** Returns the operands from whose types {@code node} derives its own. */
+  private static List<Expression> getTypeOperands(Expression node) {
+    return switch (node) {
+      case Expression.Unary unary when unary.operator() == Expression.UnaryOperator.NEGATE ->
+          List.of(unary.operand());
+      case Expression.Binary binary ->
+          switch (binary.operator()) {
+            case ADD, SUBTRACT, MULTIPLY, DIVIDE, MODULO -> List.of(binary.left(), binary.right());
+            default -> List.of();
+          };
+      case Expression.Case caseNode ->
+          Stream.concat(
+                  caseNode.branches().stream().map(Expression.When::result),
+                  Stream.ofNullable(caseNode.otherwise()))
+              .toList();
+      case Expression.Call(String name, List<Expression> arguments) ->
+          switch (name) {
+            case "IF" -> arguments.stream().skip(1).toList();
+            case "COALESCE",
+                "IFNULL",
+                "GREATEST",
+                "LEAST",
+                "MOD",
+                "ABS",
+                "FLOOR",
+                "CEIL",
+                "CEILING" ->
+                arguments;
+            default -> List.of();
+          };
+      default -> List.of();
+    };
+  }
+
+  /** Returns the type of {@code node} if neither its operands nor its context give it one. */
+  private static SqlType getDefaultType(Expression node) {
+    return switch (node) {
+      case Expression.Unary _, Expression.Binary _ -> SqlType.DOUBLE;
+      case Expression.Call call -> ArgumentTypes.getDefault(call, call.arguments().size() - 1);
+      default -> SqlType.STRING;
+    };
+  }
+
+  /** A parameter has the widest type of its kind. */
+  private static SqlType widenType(SqlType type) {
+    return switch (type.getFamily()) {
+      case INTEGER -> SqlType.ofInteger(TypeKind.BIGINT, type.unsigned());
+      case DECIMAL -> DECIMAL;
+      case FLOATING_POINT -> SqlType.DOUBLE;
+      case NULL, STRING -> type.kind() == TypeKind.JSON ? type : SqlType.STRING;
+      case BYTES -> SqlType.BYTES;
+      case DATETIME -> type.kind() == TypeKind.DATE ? SqlType.DATE : Coercions.PRECISE_DATETIME;
+      case TIME -> Coercions.PRECISE_TIME;
+    };
+  }
+}

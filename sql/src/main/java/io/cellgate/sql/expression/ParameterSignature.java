@@ -1,0 +1,194 @@
+package io.cellgate.sql.expression;
+
+import io.cellgate.sql.SqlError;
+import io.cellgate.sql.type.Assignment;
+import io.cellgate.sql.type.Literals;
+import io.cellgate.sql.type.Numbers;
+import io.cellgate.sql.type.SqlType;
+import io.cellgate.sql.type.Temporals;
+import io.cellgate.sql.type.TextFormat;
+import io.cellgate.sql.type.TypeFamily;
+import io.cellgate.sql.type.TypeKind;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The derived parameter types of a prepared statement, and MySQL's rule for the values of one
+ * execution. A string is read as its derived type if it can be. If every value then fits its
+ * derived type, those types hold; otherwise every parameter takes the type of its value.
+ */
+public final class ParameterSignature {
+  private static final SqlType DECIMAL = SqlType.ofDecimal(SqlType.MAX_SCALE);
+
+  private final List<BoundExpression> slots;
+  private final List<Mode> modes;
+
+  /** How a parameter gets its type. */
+  enum Mode {
+    DERIVED,
+    /** The operand of CAST: a string is read as the derived type, and then any type fits. */
+    INHERITED,
+    /** An assigned value or a row count, which is used as it was sent. */
+    ACTUAL
+  }
+
+  /**
+   * The parameters of one execution.
+   *
+   * @param expressions what each placeholder stands for in a plan that runs with {@code values}
+   */
+  public record Binding(@Nullable Object[] values, List<BoundExpression> expressions) {}
+
+  ParameterSignature(List<BoundExpression> slots, List<Mode> modes) {
+    this.slots = slots;
+    this.modes = modes;
+  }
+
+  /** Returns a value that a client sent as a value of an expression. */
+  public static @Nullable Object toValue(@Nullable Object parameter) {
+    return parameter instanceof BigInteger unsigned
+        ? Numbers.fromUnsignedBits(unsigned.longValue())
+        : parameter;
+  }
+
+  /** {@code parameters} are values, with BigInteger for the integers that were sent as unsigned. */
+  public Binding bindValues(@Nullable Object[] parameters) {
+    @Nullable Object[] values = parameters.clone();
+    boolean usesDerivedTypes = true;
+    for (int index = 0; index < values.length; index++) {
+      Object value = values[index];
+      SqlType type = slots.get(index).type();
+      if (value != null && modes.get(index) != Mode.ACTUAL) {
+        value = isText(value) ? parseText(type, value) : value;
+        values[index] = value;
+        usesDerivedTypes &= modes.get(index) == Mode.INHERITED || acceptsValue(type, value);
+      }
+    }
+    // Most executions keep every slot, and then find their plan by the identity of the list.
+    List<BoundExpression> changedSlots = null;
+    for (int index = 0; index < values.length; index++) {
+      Object value = values[index];
+      BoundExpression expression =
+          value == null ? slots.get(index) : bindValue(index, value, usesDerivedTypes);
+      if (value == null && modes.get(index) == Mode.ACTUAL) {
+        expression = new ParameterSlot(index, SqlType.NULL);
+      }
+      if (!expression.equals(slots.get(index))) {
+        changedSlots = changedSlots == null ? new ArrayList<>(slots) : changedSlots;
+        changedSlots.set(index, expression);
+      }
+      values[index] = value == null ? null : convertValue(expression, toValue(value));
+    }
+    return new Binding(values, changedSlots == null ? slots : changedSlots);
+  }
+
+  private BoundExpression bindValue(int index, Object value, boolean usesDerivedTypes) {
+    SqlType derived = slots.get(index).type();
+    Mode mode = modes.get(index);
+    if (mode == Mode.ACTUAL) {
+      return new ParameterSlot(index, SqlType.ofValue(toValue(value)));
+    }
+    if (mode == Mode.INHERITED || !usesDerivedTypes) {
+      return new ParameterSlot(index, getActualType(value));
+    }
+    if (!isText(value)) {
+      return slots.get(index);
+    }
+    if (!derived.getFamily().isStringOrBytes()) {
+      // Malformed text is converted where it is used, so that it raises its warning there.
+      return Call.of(Operator.CONVERT, derived, new ParameterSlot(index, getActualType(value)));
+    }
+    boolean isBytes =
+        value instanceof byte[] bytes && Literals.decodeString(bytes) instanceof byte[];
+    return isBytes ? new ParameterSlot(index, SqlType.BYTES) : slots.get(index);
+  }
+
+  private static @Nullable Object convertValue(BoundExpression expression, @Nullable Object value) {
+    SqlType type = expression.type();
+    if (value == null || expression instanceof Call) {
+      return value;
+    }
+    return switch (type.getFamily()) {
+      case NULL, INTEGER -> value;
+      case DECIMAL -> Numbers.toDecimal(value);
+      case FLOATING_POINT -> Numbers.toDouble(value);
+      case STRING -> TextFormat.toText(value);
+      case BYTES -> TextFormat.toBytes(value);
+      case DATETIME, TIME -> {
+        Object temporal = Temporals.convert(type, value);
+        if (temporal == null) {
+          throw SqlError.unsupported(
+              "the parameter " + Assignment.quote(value) + " as a " + type.kind());
+        }
+        yield temporal;
+      }
+    };
+  }
+
+  private static boolean isText(Object value) {
+    return value instanceof String || value instanceof byte[];
+  }
+
+  /** Returns {@code value} itself if it is not a number, date or time, as {@code type} needs. */
+  private static Object parseText(SqlType type, Object value) {
+    TypeFamily family = type.getFamily();
+    if (family.isStringOrBytes()) {
+      return value;
+    }
+    String text = TextFormat.toText(value);
+    if (family.isTemporal()) {
+      SqlType parsedType =
+          family == TypeFamily.TIME
+              ? type
+              : Temporals.isDateWithoutTime(text) ? SqlType.DATE : Coercions.PRECISE_DATETIME;
+      return Objects.requireNonNullElse(Temporals.convert(parsedType, text), value);
+    }
+    if (!Numbers.isNumber(text)) {
+      return value;
+    }
+    BigDecimal number = Numbers.toDecimal(text);
+    if (family == TypeFamily.INTEGER
+        && number.signum() >= 0
+        && text.equals(Conversions.truncateText(text))
+        && Numbers.isInRange(type, number)) {
+      return type.unsigned() ? number.toBigInteger() : (Object) number.longValue();
+    }
+    if (family.isExactNumber() && number.precision() - number.scale() <= SqlType.MAX_PRECISION) {
+      return number.setScale(
+          Math.clamp(number.scale(), 0, SqlType.MAX_PRECISION), RoundingMode.DOWN);
+    }
+    return Double.isFinite(number.doubleValue()) ? (Object) number.doubleValue() : value;
+  }
+
+  private static boolean acceptsValue(SqlType type, Object value) {
+    return isText(value)
+        || switch (type.getFamily()) {
+          case INTEGER -> type.unsigned() ? value instanceof BigInteger : value instanceof Long;
+          case DECIMAL -> value instanceof Number && !(value instanceof Double);
+          case FLOATING_POINT -> value instanceof Number;
+          case DATETIME ->
+              !(value instanceof Duration)
+                  && !(type.kind() == TypeKind.DATE && value instanceof LocalDateTime);
+          case TIME -> !(value instanceof LocalDate);
+          case NULL, STRING, BYTES -> false;
+        };
+  }
+
+  private static SqlType getActualType(Object value) {
+    return switch (value) {
+      case BigInteger _ -> SqlType.UNSIGNED_BIGINT;
+      case BigDecimal _ -> DECIMAL;
+      case LocalDateTime _ -> Coercions.PRECISE_DATETIME;
+      case Duration _ -> Coercions.PRECISE_TIME;
+      default -> SqlType.ofValue(value);
+    };
+  }
+}
