@@ -19,7 +19,6 @@ import io.cellgate.sql.plan.Plan;
 import java.util.Arrays;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,15 +104,6 @@ public final class TransactionState {
   /** Returns the catalog with which the next statement is planned. */
   Catalog getCatalog() {
     return snapshotCatalog == null ? state.getCatalog() : snapshotCatalog;
-  }
-
-  /** Like {@link SessionState#refreshCatalog}, but the catalog of a long snapshot never changes. */
-  void refreshCatalog(Predicate<Catalog> isSufficient, Callback<Catalog> callback) {
-    if (snapshotCatalog == null) {
-      state.refreshCatalog(isSufficient, callback);
-    } else {
-      callback.onSuccess(snapshotCatalog);
-    }
   }
 
   boolean hasFixedCatalog() {
