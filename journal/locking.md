@@ -53,6 +53,11 @@ row as that PREPARE would leave it, and waits only if it would match.
 |---|---|---|---|---|---|
 | First version, new JVMs, 800 jobs | 48 | 41.6 | 68.1 | 69.4 | 69.3 |
 | First version, 400 jobs | 86 | 67.1 | 61.5 | 59.4 | 61.1 |
+| With the change below, new JVMs, 800 jobs | 39 | 72.1 | 77.8 | 85.0 | 87.4 |
+| The same, again | 34 | 77.5 | 78.5 | 82.4 | 85.6 |
+
+I did not find the cause of the 41.6; it was the first run on new JVMs of an overloaded machine. REPEATABLE READ did not change between the
+versions, so its gain is the machine's.
 
 I expected READ COMMITTED to be the faster level, since it commits on one shard. Its claim took 133 ms against 95: it passed rows whose commit was
 appended and waited for that commit, although it returned none of them. `SKIP LOCKED` at that level now depends only on the rows that it locks.
