@@ -225,6 +225,11 @@ public final class SessionState implements StatementEnvironment, VariableReader 
   }
 
   @Override
+  public boolean isPrepared() {
+    return preparedCollation != null;
+  }
+
+  @Override
   public void setLastInsertId(long id) {
     lastInsertId = id;
   }

@@ -93,7 +93,7 @@ public sealed interface Expression
   record Subquery(Select select) implements Expression {}
 
   /** {@code VALUES(column)} in ON DUPLICATE KEY UPDATE. */
-  record InsertedValue(String column) implements Expression {}
+  record InsertedValue(String column, boolean usesRowAlias) implements Expression {}
 
   /** The keyword DEFAULT as a whole inserted or assigned value. */
   record Default() implements Expression {}

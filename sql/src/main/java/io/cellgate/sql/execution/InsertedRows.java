@@ -1,6 +1,7 @@
 package io.cellgate.sql.execution;
 
 import io.cellgate.core.error.DatabaseException;
+import io.cellgate.sql.SqlError;
 import io.cellgate.sql.Warnings;
 import io.cellgate.sql.plan.Operation;
 import io.cellgate.sql.program.ColumnAssignment;
@@ -19,8 +20,19 @@ import org.jspecify.annotations.Nullable;
  * @param rows those before the first that failed
  */
 record InsertedRows(List<@Nullable Object[]> rows, InsertResult.@Nullable Failure failure) {
+  private static final String VALUES_DEPRECATION =
+      "'VALUES function' is deprecated and will be removed in a future release. Please use an alias"
+          + " (INSERT INTO ... VALUES (...) AS alias) and replace VALUES(col) in the ON DUPLICATE KEY"
+          + " UPDATE clause with alias.col instead";
+
   static InsertedRows evaluate(Operation.Insert insert, ExecutionContext context) {
     List<ColumnDefinition> columns = insert.program().table().definition().columns();
+    // MySQL warns when it parses the statement, so not when it executes a prepared one.
+    for (int call = 0;
+        call < insert.valuesCallCount() && !context.environment().isPrepared();
+        call++) {
+      Warnings.raiseWarning(SqlError.DEPRECATED_SYNTAX, VALUES_DEPRECATION);
+    }
     List<@Nullable Object[]> rows = new ArrayList<>(insert.rows().size());
     for (List<ColumnAssignment> assignments : insert.rows()) {
       Warnings.setRowNumber(rows.size() + 1L);

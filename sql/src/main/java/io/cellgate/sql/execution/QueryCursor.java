@@ -99,8 +99,9 @@ final class QueryCursor {
     return finished;
   }
 
+  /** Returns FOUND_ROWS(), which includes the rows that OFFSET skipped. */
   long getRowCount() {
-    return Math.max(0, rowIndex - offset);
+    return rowIndex;
   }
 
   private void openStreams() {

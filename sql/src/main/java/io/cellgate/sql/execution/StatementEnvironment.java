@@ -22,6 +22,11 @@ public interface StatementEnvironment {
 
   @Nullable Object getSessionValue(SessionValue value);
 
+  /** Returns whether the running statement is a prepared one. */
+  default boolean isPrepared() {
+    return false;
+  }
+
   void setLastInsertId(long id);
 
   /** Returns the row limit of a SELECT without LIMIT, or {@link Long#MAX_VALUE}. */

@@ -152,7 +152,7 @@ final class OperandParser {
     tokens.refuse("(", "stored functions");
     Expression value =
         insertedRowAlias != null && new TableName(null, insertedRowAlias).equals(column.table())
-            ? new Expression.InsertedValue(column.name())
+            ? new Expression.InsertedValue(column.name(), true)
             : column;
     if (!tokens.isAt("->") && !tokens.isAt("->>")) {
       return value;
@@ -227,7 +227,7 @@ final class OperandParser {
   private Expression parseSpecialArguments(String name) {
     return switch (name) {
       case "CAST", "CONVERT" -> parseCast(name.equals("CAST") ? "AS" : ",");
-      case "VALUES" -> new Expression.InsertedValue(parseColumn().name());
+      case "VALUES" -> new Expression.InsertedValue(parseColumn().name(), false);
       case "POSITION" ->
           new Expression.Call("LOCATE", List.of(expressions.parseArithmetic(), parseAfter("IN")));
       case "TRIM" -> parseTrim();

@@ -15,6 +15,8 @@ import io.cellgate.sql.program.InsertProgram;
 import io.cellgate.sql.program.RowUpdate;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -28,6 +30,7 @@ final class InsertPlanner {
   private final GuardedTable table;
   private final int columnCount;
   private final AssignmentBinder assignments;
+  private final Set<Expression> valuesCalls = Collections.newSetFromMap(new IdentityHashMap<>());
 
   InsertPlanner(Statement.Insert insert, StatementBinder binder) {
     this.insert = insert;
@@ -59,7 +62,9 @@ final class InsertPlanner {
         EncodedProgram.of(
             program.encode(), update == null ? List.of() : update.getExpressions().toList());
     return binder.createPlan(
-        List.of(), Plan.Access.WRITE, new Operation.Insert(program, encodedProgram, rows));
+        List.of(),
+        Plan.Access.WRITE,
+        new Operation.Insert(program, encodedProgram, rows, valuesCalls.size()));
   }
 
   private List<Integer> getInsertedColumns() {
@@ -104,8 +109,11 @@ final class InsertPlanner {
   }
 
   private @Nullable BoundExpression resolveInsertedValue(Expression node) {
-    if (!(node instanceof InsertedValue(String name))) {
+    if (!(node instanceof InsertedValue(String name, boolean usesRowAlias))) {
       return null;
+    }
+    if (!usesRowAlias) {
+      valuesCalls.add(node);
     }
     int column = assignments.getColumnIndex(new Column(null, name));
     return new ColumnSlot(columnCount + column, table.definition().getColumnType(column));

@@ -44,7 +44,10 @@ public sealed interface Operation {
    * default.
    */
   record Insert(
-      InsertProgram program, EncodedProgram encodedProgram, List<List<ColumnAssignment>> rows)
+      InsertProgram program,
+      EncodedProgram encodedProgram,
+      List<List<ColumnAssignment>> rows,
+      int valuesCallCount)
       implements Operation {}
 
   /** An UPDATE or DELETE that changes rows as it finds them. With a limit, it has one shard. */
