@@ -29,6 +29,9 @@ snapshot, and READ COMMITTED takes a later snapshot anyway. The router now remem
 | Store duplicates under keys with the primary key appended, and scan for them at the end | A write that commits between that scan and the completing PREPARE is missed, unless the scan locks the range |
 | One key per shard and index, written by the duplicate's writer and locked by the completing transaction (chosen) | The lock orders the two. As in InnoDB, a duplicate fails the build even if it is deleted again. Two writers of duplicates wait for each other |
 
+The first `verify` round for this accepted "the index came first" as an outcome, and so passed with the old bug put back: `REPLACE` removed the duplicate,
+and the build succeeded. A second round now builds over an older duplicate, so that the index can never exist.
+
 ## ALTER TABLE beside a build
 
 The backfill guarded a marker per index, on the belief that no ALTER TABLE changes how rows are encoded. That is true of rows, but an ENUM's key is its

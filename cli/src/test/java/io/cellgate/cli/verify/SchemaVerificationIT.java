@@ -18,12 +18,14 @@ class SchemaVerificationIT {
             .runCommand(
                 "verify",
                 "--no-faults",
-                "--duration=3s",
+                // Long enough that the rarest kind of operation, at 1.5 per second, occurs.
+                "--duration=10s",
                 "--rate=100",
                 "--history=" + directory.resolve("history.jsonl.gz"))
             .requireSuccess();
 
     assertThat(output)
-        .contains("ADD_COLUMN=1", "DUPLICATES_DURING_BUILD=1", "ALTER_DURING_BUILD=1", "PASSED");
+        .contains(
+            "ADD_COLUMN=1", "DUPLICATES_DURING_FAILING_BUILD=1", "ALTER_DURING_BUILD=1", "PASSED");
   }
 }

@@ -98,19 +98,20 @@ enum SchemaScenario {
   DUPLICATES_DURING_BUILD {
     @Override
     void run(Round round) throws SQLException, InterruptedException {
-      String outcome =
-          round.runDuringBuild(
-              BUILD_UNIQUE_INDEX,
-              client -> {
-                String into = round.expand(" INTO $t (tenant, id, code) VALUES ");
-                client.execute("INSERT" + into + "(0, -1, -1)");
-                client.execute("REPLACE" + into + "(0, -2, -1)");
-                client.execute("INSERT IGNORE" + into + "(0, -3, -1)");
-                client.execute("INSERT" + into + "(0, -4, -1) ON DUPLICATE KEY UPDATE note = 1");
-              });
+      String outcome = writeDuplicatesDuringBuild(round);
       round.record(Subject.INDEX, BUILD_UNIQUE_INDEX, outcome, "ok", "error 1062");
-      String query = "SELECT id FROM $t WHERE tenant = 0 AND id < 0 ORDER BY id DESC";
-      round.probeRows(outcome.equals("ok") ? "[-2]" : "[-1, -2, -3, -4]", query);
+      round.probeRows(outcome.equals("ok") ? "[-2]" : ALL_DUPLICATE_IDS, SELECT_DUPLICATE_IDS);
+    }
+  },
+
+  /** The index never comes to exist, so it can have rejected or replaced no row. */
+  DUPLICATES_DURING_FAILING_BUILD {
+    @Override
+    void run(Round round) throws SQLException, InterruptedException {
+      round.execute("UPDATE $t SET code = 1 WHERE tenant = 0 AND id = " + LAST_SEED_ID);
+      round.record(
+          Subject.INDEX, BUILD_UNIQUE_INDEX, writeDuplicatesDuringBuild(round), "error 1062");
+      round.probeRows(ALL_DUPLICATE_IDS, SELECT_DUPLICATE_IDS);
     }
   },
 
@@ -207,6 +208,9 @@ enum SchemaScenario {
   private static final String ADD_VOID_MEMBER =
       "ALTER TABLE $t MODIFY state ENUM('new', 'paid', 'void')";
   private static final String BUILD_UNIQUE_INDEX = "CREATE UNIQUE INDEX built ON $t (code, tenant)";
+  private static final String SELECT_DUPLICATE_IDS =
+      "SELECT id FROM $t WHERE tenant = 0 AND id < 0 ORDER BY id DESC";
+  private static final String ALL_DUPLICATE_IDS = "[-1, -2, -3, -4]";
   private static final String COUNT_SEED_ROWS =
       "SELECT COUNT(*) FROM $t WHERE tenant = 0 AND id <= " + LAST_SEED_ID;
 
@@ -215,6 +219,20 @@ enum SchemaScenario {
   /** Returns whether the table is missing for a moment, so that a write can get error 1146. */
   boolean removesTable() {
     return this == DROP_AND_CREATE;
+  }
+
+  /** Returns the outcome of the build. */
+  private static String writeDuplicatesDuringBuild(Round round)
+      throws SQLException, InterruptedException {
+    String into = round.expand(" INTO $t (tenant, id, code) VALUES ");
+    return round.runDuringBuild(
+        BUILD_UNIQUE_INDEX,
+        client -> {
+          client.execute("INSERT" + into + "(0, -1, -1)");
+          client.execute("REPLACE" + into + "(0, -2, -1)");
+          client.execute("INSERT IGNORE" + into + "(0, -3, -1)");
+          client.execute("INSERT" + into + "(0, -4, -1) ON DUPLICATE KEY UPDATE note = 1");
+        });
   }
 
   /** A transaction that has read the table must not see {@code steps}, at any isolation level. */
