@@ -1,0 +1,48 @@
+package io.cellgate.transport.netty;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannelConfig;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class PeerLivenessTest {
+  @Test
+  void kernelGivesUpOnIdlePeerWithinOneMinute() throws Exception {
+    assumeTrue(Epoll.isAvailable());
+    CompletableFuture<EpollSocketChannel> accepted = new CompletableFuture<>();
+    try (EventLoops loops = new EventLoops("test", 1, accepted::completeExceptionally)) {
+      Channel listener =
+          PeerLiveness.enableKeepAlive(EventLoops.createServerBootstrap())
+              .group(loops.getGroup())
+              .channel(EventLoops.getServerChannelType())
+              .childHandler(
+                  new ChannelInitializer<EpollSocketChannel>() {
+                    @Override
+                    protected void initChannel(EpollSocketChannel channel) {
+                      accepted.complete(channel);
+                    }
+                  })
+              .bind(InetAddress.getLoopbackAddress(), 0)
+              .sync()
+              .channel();
+      try (Socket client = new Socket()) {
+        client.connect(listener.localAddress());
+        EpollSocketChannel channel = accepted.get(60, SECONDS);
+        EpollSocketChannelConfig options = channel.config();
+        assertThat(options.isKeepAlive()).isTrue();
+        assertThat(options.getTcpKeepIdle() + options.getTcpKeepCnt() * options.getTcpKeepIntvl())
+            .isLessThan(60);
+        assertThat(PeerLiveness.isUnresponsive(channel)).isFalse();
+      }
+    }
+  }
+}
