@@ -1,5 +1,6 @@
 package io.cellgate.cli.harness;
 
+import static io.cellgate.cli.harness.PacketSocket.readLength;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,14 +9,7 @@ import io.cellgate.mysql.FieldType;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import java.io.BufferedInputStream;
-import java.io.DataInputStream;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.Socket;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -37,10 +31,8 @@ public final class ProtocolClient implements AutoCloseable {
   private static final int NULL_MARKER = 0xFB;
   private static final int EOF_HEADER = 0xFE;
   private static final int ERROR_HEADER = 0xFF;
-  private static final int READ_TIMEOUT_MILLIS = 120_000;
 
-  private final Socket socket;
-  private final DataInputStream input;
+  private final PacketSocket socket;
 
   /**
    * An ERR packet, an OK packet or a result set.
@@ -63,16 +55,13 @@ public final class ProtocolClient implements AutoCloseable {
   }
 
   public ProtocolClient(int port, String password, boolean reportsFoundRows) throws IOException {
-    socket = new Socket(InetAddress.getLoopbackAddress(), port);
-    socket.setTcpNoDelay(true);
-    socket.setSoTimeout(READ_TIMEOUT_MILLIS);
-    input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
+    socket = new PacketSocket(port);
     logIn(password, CAPABILITIES | (reportsFoundRows ? FOUND_ROWS : 0));
   }
 
   /** Runs {@code sql} in the text protocol. */
   public Response query(String sql) {
-    writePacket(Unpooled.buffer().writeByte(COM_QUERY).writeBytes(sql.getBytes(UTF_8)), 0);
+    socket.writeCommands(Unpooled.buffer().writeByte(COM_QUERY).writeBytes(sql.getBytes(UTF_8)));
     return readResponse(false);
   }
 
@@ -85,8 +74,8 @@ public final class ProtocolClient implements AutoCloseable {
 
   /** Prepares {@code sql}, executes it once and closes it. */
   public Response execute(String sql, List<WireParameter> parameters) {
-    writePacket(Unpooled.buffer().writeByte(COM_STMT_PREPARE).writeBytes(sql.getBytes(UTF_8)), 0);
-    ByteBuf prepared = readPacket();
+    socket.writeCommands(Unpooled.buffer().writeByte(COM_STMT_PREPARE).writeBytes(sql.getBytes(UTF_8)));
+    ByteBuf prepared = socket.readPacket();
     if (prepared.readUnsignedByte() == ERROR_HEADER) {
       return readError(prepared);
     }
@@ -96,9 +85,9 @@ public final class ProtocolClient implements AutoCloseable {
     readColumns(columnCount);
     ByteBuf command = Unpooled.buffer().writeByte(COM_STMT_EXECUTE).writeIntLE(statementId);
     writeParameters(command.writeByte(0).writeIntLE(1), parameters);
-    writePacket(command, 0);
+    socket.writeCommands(command);
     Response response = readResponse(true);
-    writePacket(Unpooled.buffer().writeByte(COM_STMT_CLOSE).writeIntLE(statementId), 0);
+    socket.writeCommands(Unpooled.buffer().writeByte(COM_STMT_CLOSE).writeIntLE(statementId));
     return response;
   }
 
@@ -108,34 +97,15 @@ public final class ProtocolClient implements AutoCloseable {
   }
 
   private void logIn(String password, int capabilities) {
-    ByteBuf greeting = readPacket();
-    greeting.skipBytes(greeting.bytesBefore((byte) 0) + 5);
-    ByteBuf nonce =
-        Unpooled.buffer().writeBytes(greeting, 8).writeBytes(greeting.skipBytes(19), 12);
-    byte[] proof = password.isEmpty() ? new byte[0] : computeProof(password, nonce);
+    byte[] proof = socket.computeProof(password);
     ByteBuf login = Unpooled.buffer().writeIntLE(capabilities).writeIntLE(0);
     login.writeByte(DEFAULT_COLLATION_ID).writeZero(23).writeBytes("root\0".getBytes(UTF_8));
     login.writeByte(proof.length).writeBytes(proof);
-    writePacket(login.writeBytes("caching_sha2_password\0".getBytes(UTF_8)), 1);
-    ByteBuf reply = readPacket();
+    socket.writeReply(login.writeBytes("caching_sha2_password\0".getBytes(UTF_8)));
+    ByteBuf reply = socket.readPacket();
     // A packet that confirms the fast path can precede the OK packet.
-    reply = reply.getByte(0) == 1 ? readPacket() : reply;
+    reply = reply.getByte(0) == 1 ? socket.readPacket() : reply;
     assertThat(reply.getByte(0)).as(reply.toString(UTF_8)).isZero();
-  }
-
-  private static byte[] computeProof(String password, ByteBuf nonce) {
-    try {
-      MessageDigest digest = MessageDigest.getInstance("SHA-256");
-      byte[] proof = digest.digest(password.getBytes(UTF_8));
-      digest.update(digest.digest(proof));
-      byte[] mask = digest.digest(ByteBufUtil.getBytes(nonce));
-      for (int index = 0; index < proof.length; index++) {
-        proof[index] ^= mask[index];
-      }
-      return proof;
-    } catch (NoSuchAlgorithmException e) {
-      throw new AssertionError(e);
-    }
   }
 
   private static void writeParameters(ByteBuf command, List<WireParameter> parameters) {
@@ -158,7 +128,7 @@ public final class ProtocolClient implements AutoCloseable {
   }
 
   private Response readResponse(boolean isBinary) {
-    ByteBuf packet = readPacket();
+    ByteBuf packet = socket.readPacket();
     if (packet.getUnsignedByte(0) == ERROR_HEADER) {
       return readError(packet.skipBytes(1));
     }
@@ -172,7 +142,7 @@ public final class ProtocolClient implements AutoCloseable {
     }
     List<ColumnDefinition> columns = readColumns(columnCount);
     List<List<String>> rows = new ArrayList<>();
-    for (packet = readPacket(); packet.getUnsignedByte(0) != EOF_HEADER; packet = readPacket()) {
+    for (packet = socket.readPacket(); packet.getUnsignedByte(0) != EOF_HEADER; packet = socket.readPacket()) {
       if (packet.getUnsignedByte(0) == ERROR_HEADER) {
         return readError(packet.skipBytes(1));
       }
@@ -189,7 +159,7 @@ public final class ProtocolClient implements AutoCloseable {
   private List<ColumnDefinition> readColumns(int columnCount) {
     List<ColumnDefinition> columns = new ArrayList<>();
     for (int index = 0; index < columnCount; index++) {
-      ByteBuf packet = readPacket();
+      ByteBuf packet = socket.readPacket();
       readText(packet);
       columns.add(
           new ColumnDefinition(
@@ -205,7 +175,7 @@ public final class ProtocolClient implements AutoCloseable {
               packet.readUnsignedByte()));
     }
     if (columnCount > 0) {
-      readPacket();
+      socket.readPacket();
     }
     return columns;
   }
@@ -271,34 +241,5 @@ public final class ProtocolClient implements AutoCloseable {
 
   private static String readText(ByteBuf packet) {
     return packet.readSlice((int) readLength(packet)).toString(UTF_8);
-  }
-
-  private static long readLength(ByteBuf packet) {
-    int first = packet.readUnsignedByte();
-    return switch (first) {
-      case 0xFC -> packet.readUnsignedShortLE();
-      case 0xFD -> packet.readUnsignedMediumLE();
-      case 0xFE -> packet.readLongLE();
-      default -> first;
-    };
-  }
-
-  private void writePacket(ByteBuf payload, int sequenceId) {
-    ByteBuf packet = Unpooled.buffer().writeMediumLE(payload.readableBytes()).writeByte(sequenceId);
-    try {
-      socket.getOutputStream().write(ByteBufUtil.getBytes(packet.writeBytes(payload)));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  private ByteBuf readPacket() {
-    try {
-      byte[] payload = new byte[Integer.reverseBytes(input.readInt()) & 0xFFFFFF];
-      input.readFully(payload);
-      return Unpooled.wrappedBuffer(payload);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

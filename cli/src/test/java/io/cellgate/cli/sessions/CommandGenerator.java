@@ -71,7 +71,7 @@ final class CommandGenerator {
       SET unique_checks = 1, foreign_key_checks = 0
       SET session_track_schema = OFF
       SET session_track_schema = ON
-      SET session_track_system_variables = 'wait_timeout,transaction_read_only,autocommit'
+      SET session_track_system_variables = 'sql_mode,wait_timeout,transaction_read_only,autocommit'
       SET session_track_system_variables = ''
       USE $
       USE $_other
@@ -111,7 +111,7 @@ final class CommandGenerator {
       SELECT @a, @b, @@autocommit, @@transaction_read_only, @@transaction_isolation
       SELECT @@character_set_client, @@character_set_connection, @@character_set_results
       SELECT @@collation_connection, @@collation_database
-      SELECT @@sql_select_limit, @@wait_timeout, @@foreign_key_checks
+      SELECT @@sql_mode, @@sql_select_limit, @@wait_timeout, @@foreign_key_checks
       SELECT @@session_track_schema, @@super_read_only, @@server_id > 0
       SELECT ROW_COUNT()
       SELECT @@warning_count, @@error_count
@@ -182,7 +182,10 @@ final class CommandGenerator {
       case 0, 1, 2 ->
           new Step("prepare " + statement, s -> s.client.prepare(statement, s.statementIds));
       case 3, 4, 5 ->
-          new Step("execute -" + age, s -> s.client.execute(s.getStatementId(age), false));
+          new Step("execute -" + age, s -> {
+  String response = s.client.execute(s.getStatementId(age), false);
+  return response.startsWith("ERROR 1243") ? response + s.client.query(CLEAR_CONDITIONS) : response;
+});
       case 6 ->
           new Step(
               "open a cursor and fetch -" + age,
