@@ -74,7 +74,8 @@ public final class ProtocolClient implements AutoCloseable {
 
   /** Prepares {@code sql}, executes it once and closes it. */
   public Response execute(String sql, List<WireParameter> parameters) {
-    socket.writeCommands(Unpooled.buffer().writeByte(COM_STMT_PREPARE).writeBytes(sql.getBytes(UTF_8)));
+    socket.writeCommands(
+        Unpooled.buffer().writeByte(COM_STMT_PREPARE).writeBytes(sql.getBytes(UTF_8)));
     ByteBuf prepared = socket.readPacket();
     if (prepared.readUnsignedByte() == ERROR_HEADER) {
       return readError(prepared);
@@ -142,7 +143,9 @@ public final class ProtocolClient implements AutoCloseable {
     }
     List<ColumnDefinition> columns = readColumns(columnCount);
     List<List<String>> rows = new ArrayList<>();
-    for (packet = socket.readPacket(); packet.getUnsignedByte(0) != EOF_HEADER; packet = socket.readPacket()) {
+    for (packet = socket.readPacket();
+        packet.getUnsignedByte(0) != EOF_HEADER;
+        packet = socket.readPacket()) {
       if (packet.getUnsignedByte(0) == ERROR_HEADER) {
         return readError(packet.skipBytes(1));
       }

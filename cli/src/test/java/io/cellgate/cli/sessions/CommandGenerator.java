@@ -182,10 +182,14 @@ final class CommandGenerator {
       case 0, 1, 2 ->
           new Step("prepare " + statement, s -> s.client.prepare(statement, s.statementIds));
       case 3, 4, 5 ->
-          new Step("execute -" + age, s -> {
-  String response = s.client.execute(s.getStatementId(age), false);
-  return response.startsWith("ERROR 1243") ? response + s.client.query(CLEAR_CONDITIONS) : response;
-});
+          new Step(
+              "execute -" + age,
+              s -> {
+                String response = s.client.execute(s.getStatementId(age), false);
+                return response.startsWith("ERROR 1243")
+                    ? response + s.client.query(CLEAR_CONDITIONS)
+                    : response;
+              });
       case 6 ->
           new Step(
               "open a cursor and fetch -" + age,

@@ -120,10 +120,12 @@ final class Session implements CommandHandler {
     state.setPreparedCollation(null);
     byte[] text = Arrays.copyOfRange(payload, offset, payload.length);
     StatementTemplate template = server.statements.getPreparedTemplate(text, state.getDatabase());
-    describeColumns(template, columns -> {
-      state.diagnostics.finishStatement(state.diagnostics.getRowCount(), true);
-      onPrepared.accept(new Prepared(text, template), columns);
-    });
+    describeColumns(
+        template,
+        columns -> {
+          state.diagnostics.finishStatement(state.diagnostics.getRowCount(), true);
+          onPrepared.accept(new Prepared(text, template), columns);
+        });
   }
 
   @Override
