@@ -3,7 +3,7 @@ package io.cellgate.replication;
 import io.cellgate.core.position.PositionClock;
 import io.cellgate.core.runtime.Counters;
 import io.cellgate.core.runtime.EventLoop;
-import io.cellgate.core.topology.NodeSpec;
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.core.topology.Topology;
 import io.cellgate.replication.disk.Disk;
 import io.cellgate.transport.Network;
@@ -19,7 +19,7 @@ import java.util.List;
  */
 public record ReplicationEnvironment(
     Topology topology,
-    NodeSpec node,
+    ReplicaSpec node,
     EventLoop loop,
     Network network,
     PositionClock clock,
@@ -35,7 +35,7 @@ public record ReplicationEnvironment(
 
   /** Returns the ids of the shard's replicas, in order of preference as its primary. */
   public List<String> getReplicaIds() {
-    return topology.getReplicas(node.shard()).stream().map(NodeSpec::id).toList();
+    return topology.getReplicas(node.shard()).stream().map(ReplicaSpec::id).toList();
   }
 
   public int getReplicaIndex() {

@@ -1,7 +1,7 @@
 package io.cellgate.cli.command;
 
 import io.cellgate.cli.export.ClusterExports;
-import io.cellgate.core.topology.NodeSpec;
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.export.cut.NodeClient;
 import io.cellgate.server.CommandException;
 import io.cellgate.server.config.ClusterConfig;
@@ -28,11 +28,11 @@ final class CutsCommand {
   /** Returns each cut's status on every reachable replica that holds it, by hexadecimal id. */
   private static Map<String, List<RetainedSnapshotStatus>> findCuts(
       NodeClient client, PrintWriter output) {
-    Map<NodeSpec, Reply.SnapshotList> lists = client.listRetainedSnapshots();
+    Map<ReplicaSpec, Reply.SnapshotList> lists = client.listRetainedSnapshots();
     if (lists.isEmpty()) {
       throw new CommandException("no node is reachable");
     }
-    int unreachableCount = client.getTopology().getNodes().size() - lists.size();
+    int unreachableCount = client.getTopology().getReplicas().size() - lists.size();
     if (unreachableCount > 0) {
       output.println(
           "Unreachable nodes: " + unreachableCount + ". Their cuts last until the lease expires.");

@@ -7,7 +7,7 @@ import io.cellgate.cli.harness.CommandResult;
 import io.cellgate.cli.harness.Queries;
 import io.cellgate.cli.harness.TestCluster;
 import io.cellgate.cli.harness.Waiting;
-import io.cellgate.core.topology.NodeSpec;
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.export.cut.NodeClient;
 import io.cellgate.server.admin.ClusterStatus;
 import io.cellgate.server.config.ProcessConfig;
@@ -269,7 +269,7 @@ class ExportFaultIT {
               entry.getValue().cuts().stream()
                   .anyMatch(cut -> cut.durable() && cut.owner().endsWith(output.toString())))
           .map(Map.Entry::getKey)
-          .collect(Collectors.toMap(NodeSpec::id, NodeSpec::site));
+          .collect(Collectors.toMap(ReplicaSpec::id, ReplicaSpec::site));
     }
   }
 

@@ -2,20 +2,23 @@ package io.cellgate.core.topology;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 
-/** The processes of a cluster, in the same order on every process. Immutable. */
+/** The replicas and routers of a cluster, in the same order on every process. Immutable. */
 public final class Topology {
   private static final int TRACKERS_PER_SITE = 2;
 
   private final long clusterId;
   private final long initialPosition;
-  private final List<NodeSpec> nodes;
+  private final List<ReplicaSpec> replicas;
+  private final Map<String, List<ReplicaSpec>> replicasByNode;
+  private final Map<String, String> nodeIdsByReplica;
   private final List<RouterSpec> routers;
   private final List<String> sites;
-  private final Map<Integer, List<NodeSpec>> replicasByShard;
+  private final Map<Integer, List<ReplicaSpec>> replicasByShard;
 
   /**
    * Creates a topology whose shards are numbered from 0.
@@ -23,15 +26,22 @@ public final class Topology {
    * @param initialPosition the wall clock at cluster creation, in nanoseconds since 1970
    */
   public Topology(
-      long clusterId, long initialPosition, List<NodeSpec> nodes, List<RouterSpec> routers) {
+      long clusterId, long initialPosition, List<ReplicaSpec> replicas, List<RouterSpec> routers) {
     this.clusterId = clusterId;
     this.initialPosition = initialPosition;
-    this.nodes = List.copyOf(nodes);
+    this.replicas = List.copyOf(replicas);
+    this.replicasByNode =
+        replicas.stream()
+            .collect(
+                Collectors.groupingBy(
+                    ReplicaSpec::nodeId, LinkedHashMap::new, Collectors.toUnmodifiableList()));
+    this.nodeIdsByReplica =
+        replicas.stream().collect(Collectors.toMap(ReplicaSpec::id, ReplicaSpec::nodeId));
     this.routers = List.copyOf(routers);
-    this.sites = nodes.stream().map(NodeSpec::site).distinct().sorted().toList();
+    this.sites = replicas.stream().map(ReplicaSpec::site).distinct().sorted().toList();
     this.replicasByShard =
-        nodes.stream()
-            .collect(Collectors.groupingBy(NodeSpec::shard, Collectors.toUnmodifiableList()));
+        replicas.stream()
+            .collect(Collectors.groupingBy(ReplicaSpec::shard, Collectors.toUnmodifiableList()));
   }
 
   public long getClusterId() {
@@ -46,17 +56,31 @@ public final class Topology {
     return replicasByShard.size();
   }
 
-  public List<NodeSpec> getNodes() {
-    return nodes;
+  /** Returns all replicas, by shard. */
+  public List<ReplicaSpec> getReplicas() {
+    return replicas;
+  }
+
+  /** Returns the replicas of {@code shard} in order of preference as its primary. */
+  public List<ReplicaSpec> getReplicas(int shard) {
+    return requireNonNull(replicasByShard.get(shard), "shard");
+  }
+
+  public List<String> getNodeIds() {
+    return List.copyOf(replicasByNode.keySet());
+  }
+
+  public List<ReplicaSpec> getHostedReplicas(String nodeId) {
+    return requireNonNull(replicasByNode.get(nodeId), nodeId);
+  }
+
+  /** Returns the node of the replica {@code id}. Any other id is that of a process already. */
+  public String getProcessId(String id) {
+    return nodeIdsByReplica.getOrDefault(id, id);
   }
 
   public List<RouterSpec> getRouters() {
     return routers;
-  }
-
-  /** Returns the replicas of {@code shard} in order of preference as its primary. */
-  public List<NodeSpec> getReplicas(int shard) {
-    return requireNonNull(replicasByShard.get(shard), "shard");
   }
 
   /** Returns the routers of {@code site} that collect and republish its nodes' reports. */

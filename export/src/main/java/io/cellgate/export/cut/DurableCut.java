@@ -1,7 +1,7 @@
 package io.cellgate.export.cut;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
-import io.cellgate.core.topology.NodeSpec;
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.core.topology.Topology;
 import java.util.Comparator;
 import java.util.List;
@@ -22,7 +22,7 @@ public record DurableCut(
   public record Shard(long logIndex, List<String> holderIds) {}
 
   /** Returns all replicas of {@code shard}, with the likeliest to serve the cut first. */
-  public List<NodeSpec> rankReplicas(Topology topology, int shard) {
+  public List<ReplicaSpec> rankReplicas(Topology topology, int shard) {
     List<String> holderIds = shards.get(shard).holderIds();
     return topology.getReplicas(shard).reversed().stream()
         .sorted(Comparator.comparing(replica -> !holderIds.contains(replica.id())))

@@ -3,7 +3,7 @@ package io.cellgate.export.cut;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.position.PositionClock;
-import io.cellgate.core.topology.NodeSpec;
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.core.topology.Topology;
 import io.cellgate.transport.Network;
 import io.cellgate.transport.multiplex.Multiplexer;
@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** An operator's connections to the nodes. It needs no router. Thread-safe. */
@@ -37,9 +36,9 @@ public final class NodeClient implements AutoCloseable {
     this.topology = topology;
     this.clock = new PositionClock(System::nanoTime, topology.getInitialPosition());
     Network network =
-        new Multiplexer(loop, new NettyNetwork(loop, credentials), UnaryOperator.identity())
+        new Multiplexer(loop, new NettyNetwork(loop, credentials), topology::getProcessId)
             .openEndpoint(credentials.localId());
-    for (NodeSpec node : topology.getNodes()) {
+    for (ReplicaSpec node : topology.getReplicas()) {
       links.put(node.id(), new NodeLink(node.id(), loop, network, clock, _ -> {}));
     }
   }
@@ -49,9 +48,9 @@ public final class NodeClient implements AutoCloseable {
   }
 
   /** Returns the retained snapshots and the role of each node that answers, in topology order. */
-  public Map<NodeSpec, Reply.SnapshotList> listRetainedSnapshots() {
-    Map<NodeSpec, Reply.SnapshotList> lists = new LinkedHashMap<>();
-    callAll(topology.getNodes(), new Request.ListSnapshots())
+  public Map<ReplicaSpec, Reply.SnapshotList> listRetainedSnapshots() {
+    Map<ReplicaSpec, Reply.SnapshotList> lists = new LinkedHashMap<>();
+    callAll(topology.getReplicas(), new Request.ListSnapshots())
         .forEach((node, reply) -> {
           if (reply instanceof Reply.SnapshotList list) {
             lists.put(node, list);
@@ -62,13 +61,13 @@ public final class NodeClient implements AutoCloseable {
 
   /** Releases {@code snapshotId} on all nodes that are reachable, and waits for them. */
   public void releaseCut(long snapshotId) {
-    callAll(topology.getNodes(), new Request.RenewSnapshot(snapshotId, 0, true));
+    callAll(topology.getReplicas(), new Request.RenewSnapshot(snapshotId, 0, true));
   }
 
   /** Restarts the lease of {@code snapshotId} on whichever nodes hold it now, without waiting. */
   public void renewLease(long snapshotId, Duration lease) {
     Request request = new Request.RenewSnapshot(snapshotId, lease.toNanos(), true);
-    loop.execute(() -> topology.getNodes().forEach(node -> getLink(node).send(request)));
+    loop.execute(() -> topology.getReplicas().forEach(node -> getLink(node).send(request)));
   }
 
   /** Returns a position at or above the clock of every node that has answered. */
@@ -76,16 +75,16 @@ public final class NodeClient implements AutoCloseable {
     return clock.getPosition();
   }
 
-  Map<NodeSpec, Reply> callAll(List<NodeSpec> nodes, Request request) {
-    Map<NodeSpec, CompletableFuture<Reply>> futures = new LinkedHashMap<>();
+  Map<ReplicaSpec, Reply> callAll(List<ReplicaSpec> nodes, Request request) {
+    Map<ReplicaSpec, CompletableFuture<Reply>> futures = new LinkedHashMap<>();
     nodes.forEach(node -> futures.put(node, call(node, request)));
-    Map<NodeSpec, Reply> replies = new LinkedHashMap<>();
+    Map<ReplicaSpec, Reply> replies = new LinkedHashMap<>();
     futures.forEach((node, future) -> replies.put(node, future.join()));
     return replies;
   }
 
   /** The reply is {@link Reply.Unavailable} if the node is unresponsive or takes over a minute. */
-  CompletableFuture<Reply> call(NodeSpec node, Request request) {
+  CompletableFuture<Reply> call(ReplicaSpec node, Request request) {
     CompletableFuture<Reply> reply = new CompletableFuture<>();
     Throwable cause = failure;
     if (cause != null) {
@@ -100,7 +99,7 @@ public final class NodeClient implements AutoCloseable {
     loops.close();
   }
 
-  private NodeLink getLink(NodeSpec node) {
+  private NodeLink getLink(ReplicaSpec node) {
     return requireNonNull(links.get(node.id()));
   }
 

@@ -10,7 +10,7 @@ import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.ShardSession;
-import io.cellgate.core.topology.NodeSpec;
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.export.ExportException;
 import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.CatalogReader;
@@ -46,7 +46,7 @@ public final class ShardReader {
   private final long snapshotId;
   private final int shard;
   private final Policy policy;
-  private final List<NodeSpec> replicas;
+  private final List<ReplicaSpec> replicas;
   private volatile int replicaIndex;
 
   public ShardReader(NodeClient client, DurableCut cut, int shard, Policy policy) {
@@ -55,7 +55,7 @@ public final class ShardReader {
     this.shard = shard;
     this.policy = policy;
     this.replicas = cut.rankReplicas(client.getTopology(), shard);
-    int localIndex = replicas.stream().map(NodeSpec::site).toList().indexOf(policy.site());
+    int localIndex = replicas.stream().map(ReplicaSpec::site).toList().indexOf(policy.site());
     this.replicaIndex = Math.max(localIndex, 0);
   }
 
@@ -96,7 +96,7 @@ public final class ShardReader {
   /** Returns the disk size of {@code range}, or 0 if no holder tells it. Thread-safe. */
   public long estimateBytes(KeyRange range) {
     for (int offset = 0; offset < replicas.size(); offset++) {
-      NodeSpec replica = replicas.get((replicaIndex + offset) % replicas.size());
+      ReplicaSpec replica = replicas.get((replicaIndex + offset) % replicas.size());
       if (client.call(replica, new Request.MeasureSnapshot(snapshotId, range)).join()
           instanceof Reply.Size(long byteCount)) {
         return byteCount;

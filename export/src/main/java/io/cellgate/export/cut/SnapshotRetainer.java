@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.shard.Cluster;
-import io.cellgate.core.topology.NodeSpec;
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.export.ExportException;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
@@ -58,18 +58,18 @@ public final class SnapshotRetainer {
   }
 
   private DurableCut attemptRetention(long minPosition, long startNanoTime) {
-    Map<NodeSpec, Reply.SnapshotList> roles = client.listRetainedSnapshots();
-    List<List<NodeSpec>> candidates =
+    Map<ReplicaSpec, Reply.SnapshotList> roles = client.listRetainedSnapshots();
+    List<List<ReplicaSpec>> candidates =
         IntStream.range(0, client.getTopology().getShardCount())
             .mapToObj(shard -> chooseHolders(shard, roles))
             .toList();
-    List<NodeSpec> nodes = candidates.stream().flatMap(List::stream).toList();
+    List<ReplicaSpec> nodes = candidates.stream().flatMap(List::stream).toList();
     long snapshotId = new SecureRandom().nextLong();
     long position = Math.max(minPosition, client.getPosition());
     // Each holder proves that the cut has every write acknowledged before the export started.
     long maxStalenessNanos =
         Math.min(Cluster.MAX_STALENESS_NANOS, System.nanoTime() - startNanoTime);
-    Map<NodeSpec, Reply> replies =
+    Map<ReplicaSpec, Reply> replies =
         client.callAll(
             nodes,
             new Request.RetainSnapshot(
@@ -88,23 +88,24 @@ public final class SnapshotRetainer {
     }
   }
 
-  private List<NodeSpec> chooseHolders(int shard, Map<NodeSpec, Reply.SnapshotList> roles) {
-    List<NodeSpec> replicas = new ArrayList<>();
-    List<NodeSpec> primaries = new ArrayList<>();
+  private List<ReplicaSpec> chooseHolders(int shard, Map<ReplicaSpec, Reply.SnapshotList> roles) {
+    List<ReplicaSpec> replicas = new ArrayList<>();
+    List<ReplicaSpec> primaries = new ArrayList<>();
     // The replicas that are least likely to become the primary come last in the topology.
-    for (NodeSpec replica : client.getTopology().getReplicas(shard).reversed()) {
+    for (ReplicaSpec replica : client.getTopology().getReplicas(shard).reversed()) {
       Reply.SnapshotList role = roles.get(replica);
       if (role != null && role.readable()) {
         (role.primary() ? primaries : replicas).add(replica);
       }
     }
     // The primary may be the only current replica of its site. It serves no reads.
-    List<NodeSpec> holders = new ArrayList<>(replicas);
+    List<ReplicaSpec> holders = new ArrayList<>(replicas);
     holders.addAll(primaries);
     if (countSites(holders) < REQUIRED_SITE_COUNT) {
       throw new ExportException(
           "shard %d needs reachable and current replicas in %d sites, and has only %s"
-              .formatted(shard, REQUIRED_SITE_COUNT, holders.stream().map(NodeSpec::id).toList()));
+              .formatted(
+                  shard, REQUIRED_SITE_COUNT, holders.stream().map(ReplicaSpec::id).toList()));
     }
     if (countSites(holders) == countSites(client.getTopology().getReplicas(shard))) {
       Set<String> sites = new HashSet<>();
@@ -114,11 +115,11 @@ public final class SnapshotRetainer {
   }
 
   private static DurableCut.Shard confirmShard(
-      List<NodeSpec> replicas, Map<NodeSpec, Reply> replies) {
-    List<NodeSpec> holders = new ArrayList<>();
+      List<ReplicaSpec> replicas, Map<ReplicaSpec, Reply> replies) {
+    List<ReplicaSpec> holders = new ArrayList<>();
     List<String> problems = new ArrayList<>();
     long logIndex = 0;
-    for (NodeSpec replica : replicas) {
+    for (ReplicaSpec replica : replicas) {
       switch (requireNonNull(replies.get(replica))) {
         case Reply.Reached reached -> {
           logIndex = reached.logIndex();
@@ -132,10 +133,10 @@ public final class SnapshotRetainer {
     if (countSites(holders) < REQUIRED_SITE_COUNT) {
       throw new ExportException(String.join("; ", problems));
     }
-    return new DurableCut.Shard(logIndex, holders.stream().map(NodeSpec::id).toList());
+    return new DurableCut.Shard(logIndex, holders.stream().map(ReplicaSpec::id).toList());
   }
 
-  private static long countSites(List<NodeSpec> replicas) {
-    return replicas.stream().map(NodeSpec::site).distinct().count();
+  private static long countSites(List<ReplicaSpec> replicas) {
+    return replicas.stream().map(ReplicaSpec::site).distinct().count();
   }
 }

@@ -3,7 +3,7 @@ package io.cellgate.node.primary;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.cellgate.core.topology.NodeSpec;
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.core.topology.Topology;
 import io.cellgate.node.service.NodeContext;
 import io.cellgate.node.state.ShardState;
@@ -183,7 +183,7 @@ final class InDoubtRecovery {
    * nothing.
    */
   private void askShard(TransactionId id, int shard) {
-    for (NodeSpec replica : topology.getReplicas(shard)) {
+    for (ReplicaSpec replica : topology.getReplicas(shard)) {
       if (!links.containsKey(replica.id())) {
         newLinkCount++;
       }

@@ -1,6 +1,6 @@
 package io.cellgate.node.primary;
 
-import io.cellgate.core.topology.NodeSpec;
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.core.topology.Topology;
 import io.cellgate.node.service.NodeContext;
 import io.cellgate.node.state.LoggedOutcome;
@@ -69,8 +69,8 @@ final class ResolveReports {
       return;
     }
     int shard = shards[context.loop().getRandom().nextInt(shards.length)];
-    List<NodeSpec> replicas = topology.getReplicas(shard);
-    NodeSpec replica = replicas.get(refusalCounts.getOrDefault(shard, 0) % replicas.size());
+    List<ReplicaSpec> replicas = topology.getReplicas(shard);
+    ReplicaSpec replica = replicas.get(refusalCounts.getOrDefault(shard, 0) % replicas.size());
     NodeLink link = new NodeLink(replica.id(), context.loop(), network, context.clock(), _ -> {});
     openLinks.put(shard, link);
     context.counters().getCounter("node_resolve_report_requests_total").increment();

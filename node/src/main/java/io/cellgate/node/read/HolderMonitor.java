@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
-import io.cellgate.core.topology.NodeSpec;
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.node.service.NodeContext;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
@@ -27,16 +27,16 @@ final class HolderMonitor {
 
   private final NodeContext context;
   private final RetainedSnapshots cuts;
-  private final List<NodeSpec> replicas;
+  private final List<ReplicaSpec> replicas;
   private final PeerLinks links;
 
   /** The replies of the running round, or null between rounds. */
-  private @Nullable Map<NodeSpec, Reply> replies;
+  private @Nullable Map<ReplicaSpec, Reply> replies;
 
   private long roundStartNanoTime;
 
   HolderMonitor(
-      NodeContext context, RetainedSnapshots cuts, List<NodeSpec> replicas, PeerLinks links) {
+      NodeContext context, RetainedSnapshots cuts, List<ReplicaSpec> replicas, PeerLinks links) {
     this.context = context;
     this.cuts = cuts;
     this.replicas = replicas;
@@ -47,7 +47,7 @@ final class HolderMonitor {
   /** {@code getOwnList} returns this replica's answer to {@link Request.ListSnapshots}. */
   void runMaintenance(Supplier<Reply.SnapshotList> getOwnList) {
     long elapsedNanos = context.loop().nanoTime() - roundStartNanoTime;
-    Map<NodeSpec, Reply> current = replies;
+    Map<ReplicaSpec, Reply> current = replies;
     if (current == null) {
       if (elapsedNanos >= ROUND_INTERVAL_NANOS && !cuts.getReplicatedCuts().isEmpty()) {
         startRound();
@@ -64,10 +64,10 @@ final class HolderMonitor {
   }
 
   private void startRound() {
-    Map<NodeSpec, Reply> current = new HashMap<>();
+    Map<ReplicaSpec, Reply> current = new HashMap<>();
     replies = current;
     roundStartNanoTime = context.loop().nanoTime();
-    for (NodeSpec replica : replicas) {
+    for (ReplicaSpec replica : replicas) {
       if (!replica.equals(context.spec())) {
         links.callPeer(
             replica.id(), new Request.ListSnapshots(), reply -> current.put(replica, reply));
@@ -76,7 +76,7 @@ final class HolderMonitor {
   }
 
   /** Offers {@code cut} to each of {@code candidates} in turn, until one does not refuse it. */
-  private void offerCut(RetainedSnapshot cut, List<NodeSpec> candidates) {
+  private void offerCut(RetainedSnapshot cut, List<ReplicaSpec> candidates) {
     if (candidates.isEmpty()) {
       return;
     }

@@ -1,6 +1,6 @@
 package io.cellgate.node.read;
 
-import io.cellgate.core.topology.NodeSpec;
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.RetainedSnapshotStatus;
 import java.util.ArrayList;
@@ -25,16 +25,16 @@ final class HolderPlacement {
    * @param started whether it holds the cut, or is retaining or receiving it
    */
   private record Replica(
-      NodeSpec spec, boolean primary, boolean readable, boolean started, boolean durable) {}
+      ReplicaSpec spec, boolean primary, boolean readable, boolean started, boolean durable) {}
 
-  private final List<NodeSpec> allReplicas;
+  private final List<ReplicaSpec> allReplicas;
 
   /** The replicas that are least likely to become the primary come first. */
   private final List<Replica> reachableReplicas = new ArrayList<>();
 
-  HolderPlacement(long snapshotId, List<NodeSpec> allReplicas, Map<NodeSpec, Reply> replies) {
+  HolderPlacement(long snapshotId, List<ReplicaSpec> allReplicas, Map<ReplicaSpec, Reply> replies) {
     this.allReplicas = allReplicas;
-    for (NodeSpec spec : allReplicas.reversed()) {
+    for (ReplicaSpec spec : allReplicas.reversed()) {
       if (replies.get(spec) instanceof Reply.SnapshotList list) {
         Optional<RetainedSnapshotStatus> status =
             list.cuts().stream().filter(cut -> cut.id() == snapshotId).findFirst();
@@ -54,7 +54,7 @@ final class HolderPlacement {
    * reachable holder, its candidates with the best first. A primary is a source only if no replica
    * is.
    */
-  Collection<List<NodeSpec>> findCandidatesBySite(NodeSpec source) {
+  Collection<List<ReplicaSpec>> findCandidatesBySite(ReplicaSpec source) {
     List<Replica> holders = reachableReplicas.stream().filter(Replica::durable).toList();
     if (holders.stream().anyMatch(replica -> replica.primary() && replica.spec().equals(source))
         && !holders.stream().allMatch(Replica::primary)) {
@@ -69,7 +69,7 @@ final class HolderPlacement {
             Comparator.comparing((Replica replica) -> !replica.started())
                 .thenComparing(Replica::primary))
         .map(Replica::spec)
-        .collect(Collectors.groupingBy(NodeSpec::site, TreeMap::new, Collectors.toList()))
+        .collect(Collectors.groupingBy(ReplicaSpec::site, TreeMap::new, Collectors.toList()))
         .values();
   }
 

@@ -2,7 +2,7 @@ package io.cellgate.node.read;
 
 import static java.util.Objects.requireNonNull;
 
-import io.cellgate.core.topology.NodeSpec;
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.node.service.NodeContext;
 import io.cellgate.transport.Network;
 import io.cellgate.transport.protocol.NodeLink;
@@ -17,8 +17,8 @@ import java.util.function.Consumer;
 final class PeerLinks {
   private final Map<String, NodeLink> linksById = new LinkedHashMap<>();
 
-  PeerLinks(NodeContext context, List<NodeSpec> replicas, Network network) {
-    for (NodeSpec replica : replicas) {
+  PeerLinks(NodeContext context, List<ReplicaSpec> replicas, Network network) {
+    for (ReplicaSpec replica : replicas) {
       if (!replica.equals(context.spec())) {
         linksById.put(
             replica.id(),

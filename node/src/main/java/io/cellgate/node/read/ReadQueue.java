@@ -15,7 +15,7 @@ import java.util.concurrent.atomic.LongAdder;
  * Runs reads in short time slices, so that appends, applies and commits get the event loop in
  * between. First pages outrank the later pages of scans. Under overload it refuses the excess.
  */
-final class ReadQueue {
+public final class ReadQueue {
   private static final long SLICE_NANOS = MILLISECONDS.toNanos(1);
   private static final int MAX_READS_PER_SLICE = 512;
   private static final int MAX_QUEUED_READS = 65_536;
@@ -39,7 +39,7 @@ final class ReadQueue {
   private record Task(Call call, boolean laterPage, Runnable work, long enqueueNanoTime) {}
 
   private final EventLoop loop;
-  private final String replicaId;
+  private final String nodeId;
   private final long startNanoTime;
   private final Deque<Task> firstPages = new ArrayDeque<>();
   private final Deque<Task> laterPages = new ArrayDeque<>();
@@ -52,9 +52,9 @@ final class ReadQueue {
   private long busySinceNanoTime;
   private long lastSliceNanoTime;
 
-  ReadQueue(EventLoop loop, String replicaId, Counters counters) {
+  public ReadQueue(EventLoop loop, String nodeId, Counters counters) {
     this.loop = loop;
-    this.replicaId = replicaId;
+    this.nodeId = nodeId;
     this.startNanoTime = loop.nanoTime();
     this.overloadRefusals = counters.getCounter("node_reads_refused_overloaded_total");
   }
@@ -79,7 +79,7 @@ final class ReadQueue {
 
   void refuse(Call call) {
     overloadRefusals.increment();
-    call.fail(ClusterError.OVERLOADED, "Refused: replica " + replicaId + " is overloaded");
+    call.fail(ClusterError.OVERLOADED, "Refused: node " + nodeId + " is overloaded");
   }
 
   private void scheduleSlice() {

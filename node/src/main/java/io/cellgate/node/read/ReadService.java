@@ -87,10 +87,10 @@ public final class ReadService {
   private final LongAdder freshnessRefusals;
   private long lastSequence;
 
-  public ReadService(NodeContext context, RetainedSnapshots retainedSnapshots) {
+  public ReadService(NodeContext context, ReadQueue queue, RetainedSnapshots retainedSnapshots) {
     this.context = context;
     this.state = context.state();
-    this.queue = new ReadQueue(context.loop(), context.spec().id(), context.counters());
+    this.queue = queue;
     this.retainedSnapshots = retainedSnapshots;
     this.readsServed = context.counters().getCounter("node_reads_served_total");
     this.readsWaited = context.counters().getCounter("node_reads_waited_total");

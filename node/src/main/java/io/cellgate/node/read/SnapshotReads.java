@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.shard.KeyRange;
-import io.cellgate.core.topology.NodeSpec;
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.node.service.Call;
 import io.cellgate.node.service.NodeContext;
 import io.cellgate.node.service.ProgramRunner;
@@ -47,7 +47,7 @@ public final class SnapshotReads {
       RetainedSnapshots cuts,
       ReadService reads,
       Engine engine,
-      List<NodeSpec> replicas,
+      List<ReplicaSpec> replicas,
       Network network) {
     this.context = context;
     this.cuts = cuts;

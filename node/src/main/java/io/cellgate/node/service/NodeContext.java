@@ -3,14 +3,14 @@ package io.cellgate.node.service;
 import io.cellgate.core.position.PositionClock;
 import io.cellgate.core.runtime.Counters;
 import io.cellgate.core.runtime.EventLoop;
-import io.cellgate.core.topology.NodeSpec;
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.node.NodeLimits;
 import io.cellgate.node.state.ShardState;
 import io.cellgate.replication.ReplicatedLog;
 
-/** What the services of one node share. */
+/** What the services of one replica share. */
 public record NodeContext(
-    NodeSpec spec,
+    ReplicaSpec spec,
     EventLoop loop,
     PositionClock clock,
     ReplicatedLog log,

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.runtime.EventLoop;
-import io.cellgate.core.topology.NodeSpec;
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.router.routing.ClusterMonitor;
 import io.cellgate.router.routing.ShardRoute;
 import io.cellgate.router.routing.ShardRoute.Rank;
@@ -119,7 +119,7 @@ public final class ShardLinks {
   }
 
   private int getSiteMask(String site) {
-    List<NodeSpec> replicas = monitor.getTopology().getReplicas(shard);
+    List<ReplicaSpec> replicas = monitor.getTopology().getReplicas(shard);
     return IntStream.range(0, replicas.size())
         .filter(index -> replicas.get(index).site().equals(site))
         .map(index -> 1 << index)

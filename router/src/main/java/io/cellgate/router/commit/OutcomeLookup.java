@@ -1,6 +1,6 @@
 package io.cellgate.router.commit;
 
-import io.cellgate.core.topology.NodeSpec;
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.router.cluster.ClusterClient;
 import io.cellgate.router.cluster.ReplicaCall;
 import io.cellgate.transport.protocol.PrepareVotes;
@@ -51,8 +51,8 @@ public final class OutcomeLookup {
     if (votes.getDecision() instanceof Outcome(Outcome.State state, long commitPosition, _, _)
         && state == Outcome.State.COMMITTED) {
       client.getMonitor().getCounters().getCounter("router_commits_looked_up_total").increment();
-      List<NodeSpec> replicas = client.getMonitor().getTopology().getReplicas(inDoubt.shard());
-      int replicaIndex = replicas.stream().map(NodeSpec::id).toList().indexOf(inDoubt.nodeId());
+      List<ReplicaSpec> replicas = client.getMonitor().getTopology().getReplicas(inDoubt.shard());
+      int replicaIndex = replicas.stream().map(ReplicaSpec::id).toList().indexOf(inDoubt.nodeId());
       client
           .getLinks(inDoubt.shard())
           .getLink(replicaIndex)

@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.cellgate.core.position.PositionClock;
 import io.cellgate.core.runtime.Counters;
 import io.cellgate.core.runtime.EventLoop;
-import io.cellgate.core.topology.NodeSpec;
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.core.topology.RouterSpec;
 import io.cellgate.core.topology.Topology;
 import io.cellgate.router.routing.ShardRoute.Rank;
@@ -45,7 +45,7 @@ public final class ClusterMonitor {
   private final PositionClock clock;
   private final Counters counters;
   private final List<ShardHealth> shards;
-  private final int[] replicaIndexByNode;
+  private final int[] replicaIndexes;
   private final @Nullable SiteTracker tracker;
   private final List<FailoverListener> failoverListeners = new CopyOnWriteArrayList<>();
   private final List<Runnable> dataLossListeners = new CopyOnWriteArrayList<>();
@@ -89,8 +89,8 @@ public final class ClusterMonitor {
             .mapToObj(
                 shard -> new ShardHealth(topology.getReplicas(shard), spec.site(), loop.nanoTime()))
             .toList();
-    this.replicaIndexByNode =
-        topology.getNodes().stream()
+    this.replicaIndexes =
+        topology.getReplicas().stream()
             .mapToInt(node -> topology.getReplicas(node.shard()).indexOf(node))
             .toArray();
     this.routes = computeRoutes();
@@ -126,9 +126,9 @@ public final class ClusterMonitor {
                     route.replicas().stream().map(ShardRoute.Replica::closedPosition).toList()))
             .toList();
     List<String> avoidedReplicaIds =
-        IntStream.range(0, replicaIndexByNode.length)
+        IntStream.range(0, replicaIndexes.length)
             .filter(this::isAvoidedLocalReplica)
-            .mapToObj(nodeIndex -> topology.getNodes().get(nodeIndex).id())
+            .mapToObj(topologyIndex -> topology.getReplicas().get(topologyIndex).id())
             .toList();
     return new RouterStatus(cut, clock.getPosition() - cut, statuses, avoidedReplicaIds);
   }
@@ -219,16 +219,16 @@ public final class ClusterMonitor {
     return counters;
   }
 
-  private boolean isAvoidedLocalReplica(int nodeIndex) {
-    NodeSpec node = topology.getNodes().get(nodeIndex);
-    Rank rank = getRoute(node.shard()).replicas().get(replicaIndexByNode[nodeIndex]).rankIfBehind();
+  private boolean isAvoidedLocalReplica(int topologyIndex) {
+    ReplicaSpec node = topology.getReplicas().get(topologyIndex);
+    Rank rank = getRoute(node.shard()).replicas().get(replicaIndexes[topologyIndex]).rankIfBehind();
     return node.site().equals(spec.site()) && !rank.isBetterThan(Rank.LAGGING);
   }
 
-  private void recordReport(int nodeIndex, ReplicaReport report) {
+  private void recordReport(int topologyIndex, ReplicaReport report) {
     shards
-        .get(topology.getNodes().get(nodeIndex).shard())
-        .record(replicaIndexByNode[nodeIndex], report, loop.nanoTime());
+        .get(topology.getReplicas().get(topologyIndex).shard())
+        .record(replicaIndexes[topologyIndex], report, loop.nanoTime());
   }
 
   private void updateRoutes() {

@@ -3,7 +3,7 @@ package io.cellgate.router.routing;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.cellgate.core.topology.NodeSpec;
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.core.topology.Topology;
 import io.cellgate.router.routing.ShardRoute.Rank;
 import java.util.Arrays;
@@ -97,7 +97,7 @@ final class RecoveryDetector {
   private long countUnusableReplicas(List<ShardRoute> routes, boolean isLocal) {
     long count = 0;
     for (int shard = 0; shard < routes.size(); shard++) {
-      List<NodeSpec> replicas = topology.getReplicas(shard);
+      List<ReplicaSpec> replicas = topology.getReplicas(shard);
       for (int index = 0; index < replicas.size(); index++) {
         if (replicas.get(index).site().equals(localSite) == isLocal
             && routes.get(shard).getRank(index, 0) == Rank.UNUSABLE) {
@@ -112,7 +112,7 @@ final class RecoveryDetector {
   private int[] computeReachableMargins(List<ShardRoute> routes) {
     int[] margins = new int[isReachable.length];
     for (int shard = 0; shard < routes.size(); shard++) {
-      List<NodeSpec> replicas = topology.getReplicas(shard);
+      List<ReplicaSpec> replicas = topology.getReplicas(shard);
       for (int index = 0; index < replicas.size(); index++) {
         margins[topology.getSites().indexOf(replicas.get(index).site())] +=
             routes.get(shard).getRank(index, 0).isBetterThan(Rank.UNRESPONSIVE) ? 1 : -1;

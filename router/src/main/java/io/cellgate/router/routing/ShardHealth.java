@@ -3,7 +3,7 @@ package io.cellgate.router.routing;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.cellgate.core.topology.NodeSpec;
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.router.routing.ShardRoute.Rank;
 import io.cellgate.transport.Connection;
 import io.cellgate.transport.protocol.ReplicaReport;
@@ -60,7 +60,7 @@ final class ShardHealth {
   private long lastReportNanoTime;
   private volatile boolean isInFailover;
 
-  ShardHealth(List<NodeSpec> specs, String site, long nanoTime) {
+  ShardHealth(List<ReplicaSpec> specs, String site, long nanoTime) {
     replicas =
         specs.stream().map(spec -> new ReplicaState(spec.site().equals(site), nanoTime)).toList();
     lastAdvanceNanoTime = nanoTime;

@@ -4,25 +4,27 @@ import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.position.PositionClock;
 import io.cellgate.core.runtime.EventLoop;
-import io.cellgate.core.topology.NodeSpec;
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.core.topology.Topology;
 import io.cellgate.transport.Connection;
 import io.cellgate.transport.Network;
 import io.cellgate.transport.Service;
 import io.cellgate.transport.protocol.ReplicaReport;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * The tracker role: collects the reports of one site's nodes and republishes them in batches, so
  * that a node reports to two routers instead of all. It keeps only soft state.
  */
 final class SiteTracker {
-  /** Receives the report of the node at {@code nodeIndex} in the topology. */
+  /** Receives the report of the replica at {@code topologyIndex} in the topology. */
   @FunctionalInterface
   interface ReportListener {
-    void onReport(int nodeIndex, ReplicaReport report);
+    void onReport(int topologyIndex, ReplicaReport report);
   }
 
   private final PositionClock clock;
@@ -38,31 +40,30 @@ final class SiteTracker {
       PositionClock clock,
       ReportListener listener) {
     this.clock = clock;
-    for (int index = 0; index < topology.getNodes().size(); index++) {
-      NodeSpec node = topology.getNodes().get(index);
-      if (node.site().equals(site)) {
-        int nodeIndex = index;
-        Consumer<ReplicaReport> onReport =
-            report -> {
-              report.writeTo(unpublished.writeVarInt(nodeIndex));
-              listener.onReport(nodeIndex, report);
-            };
-        nodes.add(
-            new Subscription(
-                node.id(),
-                loop,
-                network,
-                message -> {
-                  clock.observe(message.readLong());
-                  onReport.accept(ReplicaReport.readFrom(message));
-                },
-                () -> onReport.accept(ReplicaReport.DOWN)));
-      }
-    }
+    ReportListener relay =
+        (topologyIndex, report) -> {
+          report.writeTo(unpublished.writeVarInt(topologyIndex));
+          listener.onReport(topologyIndex, report);
+        };
+    List<ReplicaSpec> replicas = topology.getReplicas();
+    IntStream.range(0, replicas.size())
+        .filter(index -> replicas.get(index).site().equals(site))
+        .boxed()
+        .collect(
+            Collectors.groupingBy(
+                index -> replicas.get(index).nodeId(), LinkedHashMap::new, Collectors.toList()))
+        .forEach((nodeId, indexes) ->
+            nodes.add(
+                new Subscription(
+                    nodeId,
+                    loop,
+                    network,
+                    message -> readBatch(message, clock, relay),
+                    () -> indexes.forEach(index -> relay.onReport(index, ReplicaReport.DOWN)))));
     network.listen(Service.TRACKING, this::acceptSubscriber);
   }
 
-  /** Decodes a batch that {@link #publish} sent. */
+  /** Decodes a batch that a node or {@link #publish} sent. */
   static void readBatch(ByteReader batch, PositionClock clock, ReportListener listener) {
     clock.observe(batch.readLong());
     while (batch.getRemaining() > 0) {

@@ -3,7 +3,7 @@ package io.cellgate.router.routing;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cellgate.core.topology.NodeSpec;
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.core.topology.Topology;
 import io.cellgate.router.routing.ShardRoute.Rank;
 import java.util.List;
@@ -12,9 +12,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class RecoveryDetectorTest {
-  private static final List<NodeSpec> REPLICAS =
+  private static final List<ReplicaSpec> REPLICAS =
       Stream.of("a0", "a1", "b0", "b1", "c0")
-          .map(id -> new NodeSpec(id, id.substring(0, 1), 0, "localhost", 0))
+          .map(id -> new ReplicaSpec(id, id.substring(0, 1), 0, id))
           .toList();
 
   private final RecoveryDetector detector =

@@ -3,7 +3,7 @@ package io.cellgate.router.routing;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cellgate.core.topology.NodeSpec;
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.router.routing.ShardRoute.Rank;
 import io.cellgate.transport.protocol.ReplicaReport;
 import java.util.List;
@@ -11,9 +11,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ShardHealthTest {
-  private static final List<NodeSpec> REPLICAS =
+  private static final List<ReplicaSpec> REPLICAS =
       Stream.of("a0", "a1", "b0", "b1", "c0")
-          .map(id -> new NodeSpec(id, id.substring(0, 1), 0, "localhost", 0))
+          .map(id -> new ReplicaSpec(id, id.substring(0, 1), 0, id))
           .toList();
 
   @Test

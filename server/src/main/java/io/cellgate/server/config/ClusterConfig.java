@@ -2,7 +2,7 @@ package io.cellgate.server.config;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.cellgate.core.topology.NodeSpec;
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.core.topology.Topology;
 import io.cellgate.server.CommandException;
 import io.cellgate.transport.netty.Credentials;
@@ -50,7 +50,7 @@ public final class ClusterConfig {
         new Topology(
             settings.clusterId(),
             Duration.between(Instant.EPOCH, settings.createdAt()).toNanos(),
-            nodes.stream().map(ProcessConfig::toNodeSpec).toList(),
+            nodes.stream().map(ProcessConfig::toReplicaSpec).toList(),
             routers.stream().map(ProcessConfig::toRouterSpec).toList());
   }
 
@@ -128,7 +128,7 @@ public final class ClusterConfig {
               + " does not exist; the shards are 0 to "
               + (topology.getShardCount() - 1));
     }
-    return topology.getReplicas(shard).stream().map(NodeSpec::id).toList();
+    return topology.getReplicas(shard).stream().map(ReplicaSpec::id).toList();
   }
 
   public ClusterConfig withProcess(ProcessConfig process) {

@@ -1,6 +1,6 @@
 package io.cellgate.server.config;
 
-import io.cellgate.core.topology.NodeSpec;
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.core.topology.RouterSpec;
 import io.cellgate.transport.netty.Peer;
 import java.util.List;
@@ -61,8 +61,8 @@ public record ProcessConfig(
     return new Peer(id, site, host, port, shard, generation);
   }
 
-  public NodeSpec toNodeSpec() {
-    return new NodeSpec(id, site, shard, host, port);
+  public ReplicaSpec toReplicaSpec() {
+    return new ReplicaSpec(id, site, shard, id);
   }
 
   public RouterSpec toRouterSpec() {

@@ -3,13 +3,12 @@ package io.cellgate.server.process;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.position.PositionClock;
-import io.cellgate.core.topology.NodeSpec;
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.core.topology.Topology;
+import io.cellgate.node.Node;
 import io.cellgate.node.NodeLimits;
-import io.cellgate.node.ShardNode;
 import io.cellgate.replication.LogCorruptedException;
 import io.cellgate.replication.RaftLog;
-import io.cellgate.replication.ReplicatedLog;
 import io.cellgate.replication.ReplicationEnvironment;
 import io.cellgate.replication.ReplicationOptions;
 import io.cellgate.replication.disk.Disk;
@@ -23,22 +22,21 @@ import io.cellgate.sql.program.ProgramDecoder;
 import io.cellgate.storage.Engine;
 import io.cellgate.storage.EngineCorruptedException;
 import io.cellgate.storage.RocksEngine;
-import io.cellgate.transport.Network;
-import io.cellgate.transport.multiplex.Multiplexer;
 import io.cellgate.transport.netty.EventLoops;
 import io.cellgate.transport.netty.NettyEventLoop;
 import io.cellgate.transport.netty.NettyNetwork;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs one replica of one shard on a real disk, clock and network. */
+/** Runs the replicas of one node on a real disk, clock and network. */
 public final class NodeProcess {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeProcess.class);
 
@@ -90,14 +88,10 @@ public final class NodeProcess {
                 ProcessContext.haltProcess(error);
               }
             });
-    Engine engine = null;
+    List<Engine> engines = new ArrayList<>();
     Throwable cause;
     try {
-      DelayedDisk logDisk = new DelayedDisk(new FileSystemDisk(stateDirectory.resolve("log")));
-      engine =
-          RocksEngine.open(
-              engineDirectory, (long) context.config().getSettings().nodeCacheMebibytes() << 20);
-      cause = serveUntilCorrupted(loops.getLoops().getFirst(), logDisk, engine, corruption);
+      cause = serveUntilCorrupted(loops.getLoops().getFirst(), engines, corruption);
     } catch (IOException | RuntimeException e) {
       if (!isCorruption(e)) {
         throw e;
@@ -110,10 +104,15 @@ public final class NodeProcess {
     // Before anything is closed, so that a crash cannot leave a log without its engine.
     damagedState.moveAside();
     loops.close();
-    if (engine != null) {
-      engine.close();
-    }
+    engines.forEach(Engine::close);
     DurableFiles.deleteTree(stateDirectory);
+  }
+
+  /** A replica that has its node's id keeps the paths of format 1. */
+  private static Path getReplicaDirectory(Path nodeDirectory, ReplicaSpec spec) {
+    return spec.id().equals(spec.nodeId())
+        ? nodeDirectory
+        : nodeDirectory.resolve("replicas").resolve(spec.id());
   }
 
   private static boolean isCorruption(Throwable error) {
@@ -123,41 +122,59 @@ public final class NodeProcess {
   }
 
   private Throwable serveUntilCorrupted(
-      NettyEventLoop loop, DelayedDisk logDisk, Engine engine, BlockingQueue<Throwable> corruption)
+      NettyEventLoop loop, List<Engine> engines, BlockingQueue<Throwable> corruption)
       throws IOException, InterruptedException {
     Topology topology = context.config().getTopology();
-    NodeSpec spec = context.process().toNodeSpec();
+    String nodeId = context.process().id();
     NettyNetwork network = new NettyNetwork(loop, context.credentials());
-    Network endpoint =
-        new Multiplexer(loop, network, UnaryOperator.identity()).openEndpoint(spec.id());
     context.enablePacing(loop);
     Path rollbackRecordDirectory = context.directory().createRollbackRecordDirectory();
-    Disk rollbackRecord = new FileSystemDisk(rollbackRecordDirectory);
-
-    ReplicatedLog.Factory logFactory =
-        RaftLog.createFactory(
-            new ReplicationEnvironment(
-                topology, spec, loop, endpoint, clock, logDisk, rollbackRecord, context.counters()),
-            ReplicationOptions.DEFAULT,
-            Files.exists(creationMarker));
     NodeLimits limits = NodeLimits.createDefault(Runtime.getRuntime().maxMemory());
-    ShardNode node =
+    Node node =
         loop.callAndWait(() ->
-            new ShardNode(
+            new Node(
                 topology,
-                spec,
+                nodeId,
                 loop,
-                endpoint,
+                network,
                 clock,
-                engine,
-                logFactory,
                 new ProgramDecoder(),
                 limits,
                 context.counters()));
+    List<ReplicaSpec> specs = topology.getHostedReplicas(nodeId);
+    long cacheBytes =
+        ((long) context.config().getSettings().nodeCacheMebibytes() << 20) / specs.size();
+    boolean createCluster = Files.exists(creationMarker);
+    List<DelayedDisk> logDisks = new ArrayList<>();
+    for (ReplicaSpec spec : specs) {
+      Path directory = getReplicaDirectory(stateDirectory, spec);
+      DelayedDisk logDisk = new DelayedDisk(new FileSystemDisk(directory.resolve("log")));
+      logDisks.add(logDisk);
+      Disk rollbackRecord = new FileSystemDisk(getReplicaDirectory(rollbackRecordDirectory, spec));
+      Engine engine = RocksEngine.open(directory.resolve("engine"), cacheBytes);
+      engines.add(engine);
+      loop.callAndWait(() ->
+          node.startReplica(
+              spec,
+              engine,
+              endpoint ->
+                  RaftLog.createFactory(
+                      new ReplicationEnvironment(
+                          topology,
+                          spec,
+                          loop,
+                          endpoint,
+                          clock,
+                          logDisk,
+                          rollbackRecord,
+                          context.counters()),
+                      ReplicationOptions.DEFAULT,
+                      createCluster)));
+    }
     // The log now records the creation. From here on, an empty disk is a lost one.
     DurableFiles.deleteTree(creationMarker);
     ProcessController controller =
-        new ProcessController(context, loop, new NodeServer(node, logDisk), Map.of(loop, network));
+        new ProcessController(context, loop, new NodeServer(node, logDisks), Map.of(loop, network));
     Supervisor supervisor = new Supervisor(context, controller);
     supervisor.startListening(loop, network, Map.of());
     while (true) {
@@ -169,7 +186,9 @@ public final class NodeProcess {
       supervisor.runChecks();
       context.directory().repairRollbackRecordDirectory(rollbackRecordDirectory);
       if (damagedState.isAwaitingRebuild()
-          && loop.callAndWait(node::getStatus).replication().verified()) {
+          && loop.callAndWait(() ->
+              node.getReplicas().values().stream()
+                  .allMatch(replica -> replica.getStatus().replication().verified()))) {
         damagedState.markRebuilt();
       }
     }

@@ -1,14 +1,15 @@
 package io.cellgate.server.process;
 
+import io.cellgate.node.Node;
 import io.cellgate.node.NodeStatus;
-import io.cellgate.node.ShardNode;
 import io.cellgate.server.admin.ServerStatus;
+import java.util.List;
 
-/** A {@link ShardNode} under admin control. */
-record NodeServer(ShardNode node, DelayedDisk logDisk) implements Server {
+/** A {@link Node} under admin control. */
+record NodeServer(Node node, List<DelayedDisk> logDisks) implements Server {
   @Override
   public ServerStatus getStatus() {
-    NodeStatus status = node.getStatus();
+    NodeStatus status = node.getReplicas().values().iterator().next().getStatus();
     return new ServerStatus(describeProblem(status), status, null);
   }
 
@@ -21,11 +22,11 @@ record NodeServer(ShardNode node, DelayedDisk logDisk) implements Server {
 
   @Override
   public void setLag(long delayNanos) {
-    node.setApplyDelay(delayNanos);
+    node.getReplicas().values().forEach(replica -> replica.setApplyDelay(delayNanos));
   }
 
   @Override
   public void setDraining(boolean draining) {
-    node.setDraining(draining);
+    node.getReplicas().values().forEach(replica -> replica.setDraining(draining));
   }
 }

@@ -1,6 +1,6 @@
 package io.cellgate.server.process;
 
-import io.cellgate.node.ShardNode;
+import io.cellgate.node.Replica;
 import io.cellgate.server.CommandException;
 import io.cellgate.server.admin.AdminReply;
 import io.cellgate.server.admin.AdminRequest;
@@ -87,7 +87,7 @@ final class ProcessController {
         Objects.checkIndex(replicaIndex, Placement.REPLICA_COUNT);
         executeOnNode(node -> node.transferPrimary(replicaIndex));
       }
-      case AdminRequest.AcceptDataLoss _ -> executeOnNode(ShardNode::acceptDataLoss);
+      case AdminRequest.AcceptDataLoss _ -> executeOnNode(Replica::acceptDataLoss);
     }
     return new AdminReply(getStatus(), "");
   }
@@ -112,8 +112,8 @@ final class ProcessController {
     long lagNanos = faults.lagNanosById().getOrDefault(context.process().id(), 0L);
     loop.execute(() -> server.setLag(lagNanos));
     if (server instanceof NodeServer node) {
-      node.logDisk()
-          .setSyncDelay(faults.syncDelayNanosById().getOrDefault(context.process().id(), 0L));
+      long syncDelayNanos = faults.syncDelayNanosById().getOrDefault(context.process().id(), 0L);
+      node.logDisks().forEach(disk -> disk.setSyncDelay(syncDelayNanos));
     }
   }
 
@@ -137,10 +137,10 @@ final class ProcessController {
     }
   }
 
-  private void executeOnNode(Consumer<ShardNode> action) {
-    if (!(server instanceof NodeServer(ShardNode node, DelayedDisk _))) {
+  private void executeOnNode(Consumer<Replica> action) {
+    if (!(server instanceof NodeServer node)) {
       throw new CommandException("this request is for nodes only");
     }
-    loop.execute(() -> action.accept(node));
+    loop.execute(() -> node.node().getReplicas().values().forEach(action));
   }
 }

@@ -25,7 +25,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.UnaryOperator;
 
 /**
  * Runs one router: a control loop for tracking and admin requests, which no query can delay, and
@@ -65,7 +64,8 @@ public final class RouterProcess {
     for (NettyEventLoop loop : loops.getLoops()) {
       NettyNetwork network = new NettyNetwork(loop, context.credentials());
       networks.put(loop, network);
-      Network endpoint = new Multiplexer(loop, network, UnaryOperator.identity()).openEndpoint(id);
+      Network endpoint =
+          new Multiplexer(loop, network, config.getTopology()::getProcessId).openEndpoint(id);
       context.enablePacing(loop);
       sqlLoops.add(
           new SqlLoop(

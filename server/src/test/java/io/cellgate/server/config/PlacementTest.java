@@ -3,7 +3,7 @@ package io.cellgate.server.config;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import io.cellgate.core.topology.NodeSpec;
+import io.cellgate.core.topology.ReplicaSpec;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -27,23 +27,33 @@ class PlacementTest {
         .containsOnly(20L);
     assertThat(countBy(streamShards().map(replicas -> replicas.getFirst().site())).values())
         .containsOnly(8L);
-    assertThat(countBy(streamShards().map(replicas -> replicas.getFirst().host()))).hasSize(6);
+    assertThat(
+            countBy(
+                streamShards()
+                    .map(replicas -> config.getProcess(replicas.getFirst().nodeId()).host())))
+        .hasSize(6);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {2, 3, 4, 5, 8, 10, 20})
   void spreadsPrimariesOverAnyHostCount(int hostsPerSite) {
     ClusterConfig large = TestConfigs.createConfig(Path.of("unused"), 256, hostsPerSite, Map.of());
-    List<List<NodeSpec>> shards =
+    List<List<ReplicaSpec>> shards =
         IntStream.range(0, 256).mapToObj(large.getTopology()::getReplicas).toList();
-    assertThat(countBy(shards.stream().map(replicas -> replicas.getFirst().host())).values())
+    assertThat(
+            countBy(
+                    shards.stream()
+                        .map(replicas -> large.getProcess(replicas.getFirst().nodeId()).host()))
+                .values())
         .hasSize(3 * hostsPerSite)
         .allSatisfy(count -> assertThat(count).isCloseTo(256L / 3 / hostsPerSite, within(1L)));
     assertThat(countBy(large.getNodes().stream().map(ProcessConfig::host)).values())
         .allSatisfy(count -> assertThat(count).isCloseTo(1280L / 3 / hostsPerSite, within(2L)));
     assertThat(shards)
-        .allSatisfy(
-            replicas -> assertThat(replicas).extracting(NodeSpec::host).doesNotHaveDuplicates());
+        .allSatisfy(replicas ->
+            assertThat(replicas)
+                .extracting(replica -> large.getProcess(replica.nodeId()).host())
+                .doesNotHaveDuplicates());
   }
 
   @Test
@@ -83,7 +93,7 @@ class PlacementTest {
     assertThat(other.computePlacementChecksum()).isEqualTo(config.computePlacementChecksum());
   }
 
-  private Stream<List<NodeSpec>> streamShards() {
+  private Stream<List<ReplicaSpec>> streamShards() {
     return IntStream.range(0, 24).mapToObj(config.getTopology()::getReplicas);
   }
 

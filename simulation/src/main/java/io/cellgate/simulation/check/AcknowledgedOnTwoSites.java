@@ -1,6 +1,6 @@
 package io.cellgate.simulation.check;
 
-import io.cellgate.core.topology.NodeSpec;
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.simulation.runtime.InvariantViolation;
 import io.cellgate.simulation.workload.ListValue;
 import io.cellgate.simulation.workload.Row;
@@ -28,7 +28,7 @@ public final class AcknowledgedOnTwoSites {
   }
 
   /** Records that {@code node} made {@code bytes} durable in its log directory. */
-  public void recordSync(NodeSpec node, byte[] bytes) {
+  public void recordSync(ReplicaSpec node, byte[] bytes) {
     recordWrites(node, bytes);
     NavigableMap<Long, byte[]> commands = fragmentedCommands.get(node.shard());
     if (commands == null) {
@@ -47,7 +47,7 @@ public final class AcknowledgedOnTwoSites {
     }
   }
 
-  private void recordWrites(NodeSpec node, byte[] bytes) {
+  private void recordWrites(ReplicaSpec node, byte[] bytes) {
     ListValue.findWrites(
         bytes,
         writeId ->

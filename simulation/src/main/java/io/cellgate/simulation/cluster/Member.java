@@ -7,9 +7,7 @@ import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.simulation.runtime.Machine;
 import io.cellgate.simulation.runtime.SimulatedProcess;
 import io.cellgate.transport.Network;
-import io.cellgate.transport.multiplex.Multiplexer;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A node or a router, across all of its restarts. */
@@ -36,9 +34,7 @@ public abstract sealed class Member permits SimulatedNode, SimulatedRouter {
               process::nanoTime,
               machine::readWallClock,
               cluster.getTopology().getInitialPosition());
-      Network network =
-          new Multiplexer(process, cluster.getNetwork().attach(process), UnaryOperator.identity())
-              .openEndpoint(machine.getId());
+      Network network = cluster.getNetwork().attach(process);
       clock = newClock;
       process.execute(() -> runProgram(process, network, newClock));
     }

@@ -2,7 +2,7 @@ package io.cellgate.simulation.cluster;
 
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.runtime.Counters;
-import io.cellgate.core.topology.NodeSpec;
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.core.topology.RouterSpec;
 import io.cellgate.core.topology.Topology;
 import io.cellgate.node.NodeStatus;
@@ -45,7 +45,7 @@ public final class SimulatedCluster {
     this.network = new SimulatedNetwork(scheduler, config.network(), random.split());
     this.topology = createTopology(config);
     this.primaryChecks = Stream.generate(SinglePrimary::new).limit(config.shardCount()).toList();
-    for (NodeSpec spec : topology.getNodes()) {
+    for (ReplicaSpec spec : topology.getReplicas()) {
       nodes.add(
           new SimulatedNode(
               this, createMachine(spec.id(), spec.site(), random), spec, random.split()));
@@ -156,13 +156,12 @@ public final class SimulatedCluster {
 
   /** Places replicas 2+2+1, rotated by shard, with the two-replica sites first. */
   private static Topology createTopology(ClusterConfig config) {
-    List<NodeSpec> nodes = new ArrayList<>();
+    List<ReplicaSpec> nodes = new ArrayList<>();
     for (int shard = 0; shard < config.shardCount(); shard++) {
       for (int replica = 0; replica < REPLICA_COUNT; replica++) {
         String site = SITES.get((shard + (replica == 4 ? 2 : replica % 2)) % SITES.size());
-        nodes.add(
-            new NodeSpec(
-                "shard-%d-%s-%d".formatted(shard, site, replica / 2 % 2), site, shard, "", 0));
+        String id = "shard-%d-%s-%d".formatted(shard, site, replica / 2 % 2);
+        nodes.add(new ReplicaSpec(id, site, shard, id));
       }
     }
     List<RouterSpec> routers = new ArrayList<>();

@@ -1,12 +1,12 @@
 package io.cellgate.simulation.cluster;
 
 import io.cellgate.core.position.PositionClock;
-import io.cellgate.core.topology.NodeSpec;
+import io.cellgate.core.topology.ReplicaSpec;
+import io.cellgate.node.Node;
 import io.cellgate.node.NodeStatus;
-import io.cellgate.node.ShardNode;
+import io.cellgate.node.Replica;
 import io.cellgate.replication.LogCorruptedException;
 import io.cellgate.replication.RaftLog;
-import io.cellgate.replication.ReplicatedLog;
 import io.cellgate.replication.ReplicationEnvironment;
 import io.cellgate.replication.disk.Disk;
 import io.cellgate.simulation.runtime.Machine;
@@ -38,9 +38,9 @@ public final class SimulatedNode extends Member {
     }
   }
 
-  private record Program(SimulatedProcess process, ShardNode node) {}
+  private record Program(SimulatedProcess process, Replica node) {}
 
-  private final NodeSpec spec;
+  private final ReplicaSpec spec;
   private final SplittableRandom random;
   private DataDirectory data = DataDirectory.createEmpty();
   private SimulatedDisk rollbackRecord = new SimulatedDisk();
@@ -48,7 +48,8 @@ public final class SimulatedNode extends Member {
   private boolean firstStart = true;
   private boolean lostData;
 
-  SimulatedNode(SimulatedCluster cluster, Machine machine, NodeSpec spec, SplittableRandom random) {
+  SimulatedNode(
+      SimulatedCluster cluster, Machine machine, ReplicaSpec spec, SplittableRandom random) {
     super(cluster, machine);
     this.spec = spec;
     this.random = random;
@@ -68,7 +69,7 @@ public final class SimulatedNode extends Member {
   }
 
   /** Runs {@code action} on the node's event loop, if it is up. */
-  public void execute(Consumer<ShardNode> action) {
+  public void execute(Consumer<Replica> action) {
     Program current = program;
     if (current != null) {
       current.process().execute(() -> action.accept(current.node()));
@@ -108,36 +109,43 @@ public final class SimulatedNode extends Member {
     process.setExceptionHandler(exception -> handleException(process, exception));
     Disk logDisk =
         data.log().attach(process, bytes -> cluster.getDurabilityCheck().recordSync(spec, bytes));
-    ReplicationEnvironment environment =
-        new ReplicationEnvironment(
-            cluster.getTopology(),
-            spec,
-            process,
-            network,
-            clock,
-            logDisk,
-            rollbackRecord.attach(process, _ -> {}),
-            cluster.getCounters());
-    ReplicatedLog.Factory logFactory =
-        RaftLog.createFactory(environment, cluster.getConfig().replication(), firstStart);
+    Disk recordDisk = rollbackRecord.attach(process, _ -> {});
+    boolean createCluster = firstStart;
     firstStart = false;
-    ShardNode node =
-        new ShardNode(
+    Node host =
+        new Node(
             cluster.getTopology(),
-            spec,
+            spec.nodeId(),
             process,
             network,
             clock,
-            data.engine().open(process),
-            ObservedLog.wrap(
-                logFactory,
-                spec.id(),
-                cluster.getPrimaryCheck(spec.shard()),
-                (position, command) ->
-                    cluster.getDurabilityCheck().recordFragmented(spec.shard(), position, command)),
             CounterProgram::decodeProgram,
             cluster.getConfig().nodeLimits(),
             cluster.getCounters());
+    Replica node =
+        host.startReplica(
+            spec,
+            data.engine().open(process),
+            endpoint ->
+                ObservedLog.wrap(
+                    RaftLog.createFactory(
+                        new ReplicationEnvironment(
+                            cluster.getTopology(),
+                            spec,
+                            process,
+                            endpoint,
+                            clock,
+                            logDisk,
+                            recordDisk,
+                            cluster.getCounters()),
+                        cluster.getConfig().replication(),
+                        createCluster),
+                    spec.id(),
+                    cluster.getPrimaryCheck(spec.shard()),
+                    (position, command) ->
+                        cluster
+                            .getDurabilityCheck()
+                            .recordFragmented(spec.shard(), position, command)));
     program = new Program(process, node);
   }
 

@@ -11,6 +11,7 @@ import io.cellgate.simulation.runtime.Machine;
 import io.cellgate.simulation.runtime.SimulatedProcess;
 import io.cellgate.simulation.workload.Gateway;
 import io.cellgate.transport.Network;
+import io.cellgate.transport.multiplex.Multiplexer;
 import io.cellgate.transport.protocol.NodeLink;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
@@ -62,7 +63,10 @@ public final class SimulatedRouter extends Member {
   }
 
   @Override
-  void runProgram(SimulatedProcess process, Network network, PositionClock clock) {
+  void runProgram(SimulatedProcess process, Network processNetwork, PositionClock clock) {
+    Network network =
+        new Multiplexer(process, processNetwork, cluster.getTopology()::getProcessId)
+            .openEndpoint(spec.id());
     ClusterMonitor monitor =
         new ClusterMonitor(
             cluster.getTopology(), spec, process, network, clock, cluster.getCounters());

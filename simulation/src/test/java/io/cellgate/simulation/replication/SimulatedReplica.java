@@ -2,7 +2,7 @@ package io.cellgate.simulation.replication;
 
 import io.cellgate.core.position.PositionClock;
 import io.cellgate.core.runtime.Counters;
-import io.cellgate.core.topology.NodeSpec;
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.replication.LogCorruptedException;
 import io.cellgate.replication.RaftLog;
 import io.cellgate.replication.ReplicatedLog;
@@ -36,10 +36,10 @@ final class SimulatedReplica {
   final Set<Long> syncedPositions = new HashSet<>();
 
   private final SimulatedShard shard;
-  private final NodeSpec spec;
+  private final ReplicaSpec spec;
   private SimulatedDisk rollbackRecord = new SimulatedDisk();
 
-  SimulatedReplica(SimulatedShard shard, NodeSpec spec) {
+  SimulatedReplica(SimulatedShard shard, ReplicaSpec spec) {
     this.shard = shard;
     this.spec = spec;
     this.clockDrift = shard.random.nextDouble(-0.02, 0.02);

@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.runtime.Cancellable;
-import io.cellgate.core.topology.NodeSpec;
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.core.topology.Topology;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.ReplicationOptions;
@@ -59,9 +59,9 @@ final class SimulatedShard {
         new NetworkOptions(
             MILLISECONDS.toNanos(roundTripMillis) / 2, MILLISECONDS.toNanos(1), 1 << 20);
     network = new SimulatedNetwork(scheduler, networkOptions, random.split());
-    List<NodeSpec> nodes =
+    List<ReplicaSpec> nodes =
         Stream.of("a-0", "a-1", "b-0", "b-1", "c-0")
-            .map(id -> new NodeSpec(id, id.substring(0, 1), 0, "localhost", 0))
+            .map(id -> new ReplicaSpec(id, id.substring(0, 1), 0, id))
             .toList();
     topology = new Topology(seed, SECONDS.toNanos(1000), nodes, List.of());
     nodes.forEach(node -> replicas.add(new SimulatedReplica(this, node)));

@@ -3,7 +3,7 @@ package io.cellgate.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.runtime.Cancellable;
-import io.cellgate.node.ShardNode;
+import io.cellgate.node.Replica;
 import io.cellgate.simulation.cluster.ClusterConfig;
 import io.cellgate.simulation.cluster.Member;
 import io.cellgate.simulation.cluster.SimulatedCluster;
@@ -51,7 +51,7 @@ final class ForcedRecoveryScenarioTest extends Scenario {
       node.start();
     }
     runForMillis(1000);
-    cluster.getReplicas(1).forEach(node -> node.execute(ShardNode::acceptDataLoss));
+    cluster.getReplicas(1).forEach(node -> node.execute(Replica::acceptDataLoss));
     runForMillis(5000);
     assertThat(cluster.findPrimary(1)).isNotNull();
   }

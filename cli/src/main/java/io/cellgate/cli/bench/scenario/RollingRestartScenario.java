@@ -1,6 +1,6 @@
 package io.cellgate.cli.bench.scenario;
 
-import io.cellgate.core.topology.NodeSpec;
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.server.admin.AdminRequest;
 import io.cellgate.workload.bench.RunControl;
 import io.cellgate.workload.report.Verdict;
@@ -17,7 +17,7 @@ final class RollingRestartScenario implements FaultScenario {
 
   @Override
   public void injectFault(RunControl control) throws InterruptedException {
-    List<NodeSpec> nodes = context.config().getTopology().getNodes();
+    List<ReplicaSpec> nodes = context.config().getTopology().getReplicas();
     int periodSeconds = context.options().faultEndSecond() - ScenarioOptions.FAULT_START_SECOND;
     for (int index = 0; index < nodes.size(); index++) {
       control.sleepUntilSecond(
@@ -48,7 +48,7 @@ final class RollingRestartScenario implements FaultScenario {
         Verdict.requireAtLeast(
             "nodes restarted under load",
             restartCount,
-            context.config().getTopology().getNodes().size(),
+            context.config().getTopology().getReplicas().size(),
             ""),
         run.selectReads().requireNoErrors("reads"),
         run.selectWrites().requireNoErrors("writes"));

@@ -6,10 +6,8 @@ import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.position.PositionClock;
 import io.cellgate.core.runtime.CoalescedTimer;
-import io.cellgate.core.runtime.Counters;
 import io.cellgate.core.runtime.EventLoop;
-import io.cellgate.core.shard.ShardProgram;
-import io.cellgate.core.topology.NodeSpec;
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.core.topology.Topology;
 import io.cellgate.node.primary.PrimaryQueue;
 import io.cellgate.node.primary.PrimaryTerm;
@@ -18,17 +16,18 @@ import io.cellgate.node.read.RetainedSnapshots;
 import io.cellgate.node.read.SnapshotReads;
 import io.cellgate.node.service.Call;
 import io.cellgate.node.service.NodeContext;
-import io.cellgate.node.service.ProgramRunner;
 import io.cellgate.node.service.RequestMemory;
 import io.cellgate.node.state.ShardState;
 import io.cellgate.node.state.StateTransfer;
 import io.cellgate.replication.LogEntry;
+import io.cellgate.replication.RecoveryEpoch;
 import io.cellgate.replication.ReplicatedLog;
 import io.cellgate.storage.Engine;
 import io.cellgate.transport.Connection;
 import io.cellgate.transport.Network;
 import io.cellgate.transport.Service;
 import io.cellgate.transport.protocol.NodeLink;
+import io.cellgate.transport.protocol.ReplicaReport;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import java.util.List;
@@ -37,9 +36,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One replica of one shard: applies the log, and serves reads and transactions, on one event loop.
  */
-public final class ShardNode {
-  private static final long MIN_MAINTENANCE_INTERVAL_NANOS = MILLISECONDS.toNanos(80);
-  private static final long MAX_MAINTENANCE_INTERVAL_NANOS = MILLISECONDS.toNanos(150);
+public final class Replica {
   private static final long APPLY_SLICE_NANOS = MILLISECONDS.toNanos(2);
   private static final int MAX_ENTRIES_PER_SLICE = 1024;
 
@@ -61,7 +58,7 @@ public final class ShardNode {
   private final ReadService reads;
   private final SnapshotReads snapshotReads;
   private final EngineWriter engineWriter;
-  private final ReplicaReporter reporter;
+  private final NodeReporter reporter;
   private final RequestMemory requestMemory;
   private final PrimaryQueue primaryQueue;
   private final CoalescedTimer maintenanceTimer;
@@ -75,46 +72,37 @@ public final class ShardNode {
   private boolean draining;
   private int laggingRunCount;
 
-  public ShardNode(
-      Topology topology,
-      NodeSpec spec,
-      EventLoop loop,
+  Replica(
+      NodeResources node,
+      ReplicaSpec spec,
       Network network,
-      PositionClock clock,
       Engine engine,
-      ReplicatedLog.Factory logFactory,
-      ShardProgram.Decoder decoder,
-      NodeLimits limits,
-      Counters counters) {
-    this.topology = topology;
+      ReplicatedLog.Factory logFactory) {
+    PositionClock clock = node.clock();
+    NodeLimits limits = node.limits();
+    this.topology = node.topology();
     this.network = network;
-    this.loop = loop;
+    this.loop = node.loop();
     this.state = new ShardState(engine, limits.historyBytes());
     clock.observe(state.getClosedPosition());
     state.getProofs().trackMissedTime(clock);
     this.transfer = new StateTransfer(loop, engine, state, this::scheduleApply);
     this.log = logFactory.start(new LogListener(), transfer, state.getApplied());
     this.context =
-        new NodeContext(
-            spec, loop, clock, log, state, new ProgramRunner(decoder), limits, counters);
+        new NodeContext(spec, loop, clock, log, state, node.programs(), limits, node.counters());
     RetainedSnapshots retainedSnapshots = new RetainedSnapshots(context, engine);
-    this.reads = new ReadService(context, retainedSnapshots);
+    this.reads = new ReadService(context, node.readQueue(), retainedSnapshots);
     this.snapshotReads =
         new SnapshotReads(
             context, retainedSnapshots, reads, engine, topology.getReplicas(spec.shard()), network);
     this.engineWriter =
         new EngineWriter(context, engine, transfer, retainedSnapshots::getEvictionLimit);
-    this.reporter = new ReplicaReporter(context, () -> !draining && reads.isReadable());
-    this.primaryQueue = new PrimaryQueue(loop);
-    this.requestMemory = new RequestMemory(limits.historyBytes());
+    this.reporter = node.reporter();
+    this.primaryQueue = node.primaryQueue();
+    this.requestMemory = node.requestMemory();
+    this.maintenanceTimer = node.maintenanceTimer();
+    reporter.addReplica(topology.getReplicas().indexOf(spec), this::createReport);
     network.listen(Service.SHARD, RequestHandler::new);
-    network.listen(Service.TRACKING, reporter::accept);
-    this.maintenanceTimer =
-        new CoalescedTimer(
-            loop,
-            MIN_MAINTENANCE_INTERVAL_NANOS,
-            MAX_MAINTENANCE_INTERVAL_NANOS,
-            this::runMaintenance);
   }
 
   public NodeStatus getStatus() {
@@ -166,6 +154,16 @@ public final class ShardNode {
   /** See {@link ReplicatedLog#acceptDataLoss}. */
   public void acceptDataLoss() {
     log.acceptDataLoss();
+  }
+
+  private ReplicaReport createReport() {
+    return new ReplicaReport(
+        !draining && reads.isReadable(),
+        log.getTerm(),
+        log.getPrimaryIndex(),
+        state.getClosedPosition(),
+        state.getResolvedPosition(),
+        RecoveryEpoch.fromTerm(state.getApplied().term()));
   }
 
   private void scheduleApply() {
@@ -236,8 +234,7 @@ public final class ShardNode {
     return unfinished != null ? unfinished : log.getCommittedEntry(state.getApplied().index() + 1);
   }
 
-  private void runMaintenance() {
-
+  void runMaintenance() {
     if (!transfer.isInstalling()) {
       engineWriter.evictHistory(primary);
       engineWriter.flushIfDue();
@@ -253,7 +250,6 @@ public final class ShardNode {
     }
     reads.expire();
     snapshotReads.runMaintenance(primary != null);
-    reporter.reportIfUnresponsive();
   }
 
   private boolean isApplyLagging() {

@@ -1,0 +1,123 @@
+package io.cellgate.node;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.position.PositionClock;
+import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.core.runtime.EventLoop;
+import io.cellgate.transport.Connection;
+import io.cellgate.transport.protocol.ReplicaReport;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends the progress of a node's replicas to the trackers that subscribe, and hears their clocks. A
+ * message is the clock, and then each replica's index in the topology and its report.
+ */
+final class NodeReporter {
+  private static final long MIN_INTERVAL_NANOS = MILLISECONDS.toNanos(25);
+
+  /** Above the minimum by one batch interval, so that a busy node reports without a timer. */
+  private static final long MAX_DELAY_NANOS = MILLISECONDS.toNanos(45);
+
+  /** Without progress, a report is repeated after this long to show that the node is running. */
+  private static final long LIVENESS_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
+
+  private static final class Source {
+    final int topologyIndex;
+    final Supplier<ReplicaReport> createReport;
+    ReplicaReport lastReport = ReplicaReport.DOWN;
+
+    Source(int topologyIndex, Supplier<ReplicaReport> createReport) {
+      this.topologyIndex = topologyIndex;
+      this.createReport = createReport;
+    }
+  }
+
+  private final EventLoop loop;
+  private final PositionClock clock;
+  private final List<Source> sources = new ArrayList<>();
+  private final List<Connection> trackers = new ArrayList<>();
+  private final ByteWriter message = new ByteWriter();
+  private long lastReportNanoTime;
+  private @Nullable Cancellable delayedReport;
+
+  NodeReporter(EventLoop loop, PositionClock clock) {
+    this.loop = loop;
+    this.clock = clock;
+    this.lastReportNanoTime = loop.nanoTime();
+  }
+
+  void addReplica(int topologyIndex, Supplier<ReplicaReport> createReport) {
+    sources.add(new Source(topologyIndex, createReport));
+  }
+
+  Connection.Handler accept(Connection tracker) {
+    trackers.add(tracker);
+    return new Connection.Handler() {
+      @Override
+      public void onMessage(ByteReader received) {
+        clock.observe(received.readLong());
+      }
+
+      @Override
+      public void onClose() {
+        trackers.remove(tracker);
+      }
+    };
+  }
+
+  void reportProgress() {
+    long elapsedNanos = loop.nanoTime() - lastReportNanoTime;
+    if (elapsedNanos >= MIN_INTERVAL_NANOS) {
+      sendReports(false);
+    } else if (delayedReport == null) {
+      delayedReport = loop.schedule(MAX_DELAY_NANOS - elapsedNanos, () -> sendReports(false));
+    }
+  }
+
+  void reportIfOverdue() {
+    if (loop.nanoTime() - lastReportNanoTime >= LIVENESS_INTERVAL_NANOS) {
+      sendReports(true);
+    }
+  }
+
+  private void sendReports(boolean toAllTrackers) {
+    lastReportNanoTime = loop.nanoTime();
+    if (delayedReport != null) {
+      delayedReport.cancel();
+      delayedReport = null;
+    }
+    boolean onlyProgress = !toAllTrackers;
+    message.truncate(0);
+    message.writeLong(clock.getPosition());
+    for (Source source : sources) {
+      ReplicaReport report = source.createReport.get();
+      onlyProgress &= hasSameRole(report, source.lastReport);
+      source.lastReport = report;
+      report.writeTo(message.writeVarInt(source.topologyIndex));
+    }
+    // Every router hears both trackers, so they take turns at relaying progress.
+    Collections.rotate(trackers, 1);
+    for (Connection tracker : trackers) {
+      if (tracker.isWritable()) {
+        tracker.send(writer -> writer.writeRaw(message.getBuffer(), 0, message.getSize()));
+        if (onlyProgress) {
+          return;
+        }
+      }
+    }
+  }
+
+  private static boolean hasSameRole(ReplicaReport first, ReplicaReport second) {
+    return first.readable() == second.readable()
+        && first.term() == second.term()
+        && first.recoveryEpoch() == second.recoveryEpoch()
+        && first.primaryIndex() == second.primaryIndex();
+  }
+}

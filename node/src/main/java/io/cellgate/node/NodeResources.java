@@ -1,0 +1,25 @@
+package io.cellgate.node;
+
+import io.cellgate.core.position.PositionClock;
+import io.cellgate.core.runtime.CoalescedTimer;
+import io.cellgate.core.runtime.Counters;
+import io.cellgate.core.runtime.EventLoop;
+import io.cellgate.core.topology.Topology;
+import io.cellgate.node.primary.PrimaryQueue;
+import io.cellgate.node.read.ReadQueue;
+import io.cellgate.node.service.ProgramRunner;
+import io.cellgate.node.service.RequestMemory;
+
+/** What all replicas of a node share, so that no cost or limit multiplies by their number. */
+record NodeResources(
+    Topology topology,
+    EventLoop loop,
+    PositionClock clock,
+    ProgramRunner programs,
+    ReadQueue readQueue,
+    PrimaryQueue primaryQueue,
+    RequestMemory requestMemory,
+    NodeReporter reporter,
+    CoalescedTimer maintenanceTimer,
+    NodeLimits limits,
+    Counters counters) {}
