@@ -186,7 +186,10 @@ public final class Warnings {
     for (int index = 0; warning.isReportedOnce() && index < retained.size(); index++) {
       Warning earlier = retained.get(index);
       if (earlier.condition().getMessage().equals(warning.condition().getMessage())) {
-        retained.set(index, warning.rowNumber() < earlier.rowNumber() ? warning : earlier);
+        if (warning.rowNumber() < earlier.rowNumber()) {
+          retained.remove(index);
+          retained.add(warning);
+        }
         count--;
         return;
       }

@@ -82,14 +82,15 @@ final class InsertExecution extends WriteExecution {
   }
 
   @Override
-  boolean repeatRequests() {
-    if (outcome.getFailure() != null || ids == null || !ids.passUnusedIdsOn(outcome)) {
+  boolean rollBackForRepetition() {
+    if (outcome.getFailure() != null
+        || ids == null
+        || !(ids.restartBelowSkippedIds(outcome) || ids.passUnusedIdsOn(outcome))) {
       return false;
     }
     // The transaction keeps its locks, so the same rows are duplicates again.
     context.getTransaction().rollbackTo(savepoint);
     warnings.copyFrom(requireNonNull(evaluationWarnings));
-    addRequests(requireNonNull(inserted));
     return true;
   }
 
@@ -99,6 +100,10 @@ final class InsertExecution extends WriteExecution {
     warnings.sortByRowNumber(failure == null ? Long.MAX_VALUE : failure.rowNumber());
     if (ids != null) {
       ids.releaseUnusedIds(outcome);
+    }
+    if (ids != null && failure != null) {
+      // LAST_INSERT_ID() shows the value that the first inserted row would have had.
+      ids.passUnusedIdsOn(outcome);
     }
     StatementResult result = createResult();
     if (failure == null) {

@@ -7,12 +7,14 @@ import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Numbers;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,9 @@ final class InsertIds {
 
   /** By row index. */
   private final BitSet generatedRows = new BitSet();
+
+  /** The rows whose explicit values an earlier run showed not to be inserted. */
+  private final BitSet skippedRows = new BitSet();
 
   /** By the index of the row that took an interval, its last value. */
   private final NavigableMap<Integer, Long> intervalEnds = new TreeMap<>();
@@ -74,7 +79,7 @@ final class InsertIds {
           throw StatementIds.createExhaustedError(table);
         }
         rows.get(rowIndex)[column] = previousId;
-      } else if (id instanceof Long explicitId && explicitId > 0) {
+      } else if (id instanceof Long explicitId && explicitId > 0 && !skippedRows.get(rowIndex)) {
         unclaimedIds.add(explicitId);
         previousId = Math.max(previousId, explicitId);
       }
@@ -90,6 +95,9 @@ final class InsertIds {
   }
 
   IdSource getSource(int index) {
+    if (precedesGeneratedIds(index)) {
+      return IdSource.CLAIMED_BEFORE_GENERATED;
+    }
     if (!generatedRows.get(index)) {
       boolean isUnclaimed = !unclaimedIds.isEmpty() && getExplicitId(index) > 0;
       return isUnclaimed ? IdSource.UNCLAIMED : IdSource.CLAIMED;
@@ -97,6 +105,30 @@ final class InsertIds {
     return passesUnusedIdsOn && generatedRows.nextSetBit(index + 1) >= 0
         ? IdSource.GENERATED_BEFORE_OTHERS
         : IdSource.GENERATED;
+  }
+
+  /**
+   * Returns true, and makes {@link #assignIds} start again, if an explicit value that was not
+   * inserted has raised the generated ones. It does so once.
+   */
+  boolean restartBelowSkippedIds(InsertOutcome outcome) {
+    int[] skipped =
+        IntStream.range(0, rows.size())
+            .filter(index -> precedesGeneratedIds(index) && !outcome.isInserted(index))
+            .toArray();
+    if (Arrays.stream(skipped)
+        .noneMatch(index -> getExplicitId(index) == getId(generatedRows.nextSetBit(0)) - 1)) {
+      return false;
+    }
+    Arrays.stream(skipped).forEach(skippedRows::set);
+    ids.release(0);
+    generatedRows.stream().forEach(index -> rows.get(index)[column] = null);
+    generatedRows.clear();
+    intervalEnds.clear();
+    rowIndex = 0;
+    previousId = 0;
+    intervalEnd = 0;
+    return true;
   }
 
   /**
@@ -153,6 +185,13 @@ final class InsertIds {
   /** Returns the 64 bits of a row's value. */
   long getId(int index) {
     return rows.get(index)[column] instanceof Number id ? id.longValue() : 0;
+  }
+
+  private boolean precedesGeneratedIds(int index) {
+    return passesUnusedIdsOn
+        && skippedRows.isEmpty()
+        && index < generatedRows.nextSetBit(0)
+        && getExplicitId(index) > 0;
   }
 
   private long getExplicitId(int index) {

@@ -69,7 +69,10 @@ final class InsertOutcome {
     long insertId = generatedId;
     if (ids != null && generatedId == 0 && writtenCount > 0 && failure == null) {
       Conflict lastConflict = conflictsByIndex.get(rowCount - 1);
-      insertId = lastConflict == null ? ids.getId(rowCount - 1) : lastConflict.id();
+      insertId =
+          lastConflict == null || lastConflict.action() == Action.IGNORED
+              ? ids.getId(rowCount - 1)
+              : lastConflict.id();
     }
     StatementResult.InsertCounts counts =
         ignoresErrors

@@ -53,8 +53,8 @@ abstract class WriteExecution extends StepwiseExecution {
     return result.unclaimedIds();
   }
 
-  /** Called before a deferred commit. Returns true if it has added more requests. */
-  boolean repeatRequests() {
+  /** Called before a deferred commit. Returns true if {@link #prepareRequests} must run again. */
+  boolean rollBackForRepetition() {
     return false;
   }
 
@@ -119,7 +119,8 @@ abstract class WriteExecution extends StepwiseExecution {
       sendNextRequests();
     } else if (!unclaimedIds.isEmpty()) {
       getStatementIds().claim(List.copyOf(unclaimedIds), awaitResult(_ -> unclaimedIds.clear()));
-    } else if (repeatRequests()) {
+    } else if (rollBackForRepetition()) {
+      prepared = false;
       isCommitDeferred = false;
     } else {
       complete(finishStatement());

@@ -116,6 +116,12 @@ final class InsertPlanner {
       valuesCalls.add(node);
     }
     int column = assignments.getColumnIndex(new Column(null, name));
+    if (usesRowAlias && !getInsertedColumns().contains(column)) {
+      throw SqlError.UNKNOWN_COLUMN.toException(
+          "Unknown column '"
+              + name
+              + "' in 'field list': the row alias has only the inserted columns");
+    }
     return new ColumnSlot(columnCount + column, table.definition().getColumnType(column));
   }
 }

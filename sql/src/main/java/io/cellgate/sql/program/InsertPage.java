@@ -136,7 +136,9 @@ final class InsertPage {
 
   private void addSkippedRow(NewRow newRow, Action action, Row finalRow) {
     conflicts.add(new InsertResult.Conflict(newRow.number(), action, 0, readId(finalRow)));
-    hasUnusedId |= newRow.idSource() == IdSource.GENERATED_BEFORE_OTHERS;
+    hasUnusedId |=
+        newRow.idSource() == IdSource.GENERATED_BEFORE_OTHERS
+            || newRow.idSource() == IdSource.CLAIMED_BEFORE_GENERATED;
   }
 
   private void ignoreOrThrow(DatabaseException duplicateError) {

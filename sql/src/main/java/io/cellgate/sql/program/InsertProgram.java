@@ -25,6 +25,10 @@ public record InsertProgram(GuardedTable table, Mode mode, @Nullable RowUpdate u
   public enum IdSource {
     /** The row has no value, or one that no router will generate. */
     CLAIMED,
+    /**
+     * Claimed, and the reason for later generated values, which are too high if it is not inserted.
+     */
+    CLAIMED_BEFORE_GENERATED,
     /** The router must claim the value if it is new to the table. */
     UNCLAIMED,
     GENERATED,

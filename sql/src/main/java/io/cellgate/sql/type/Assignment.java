@@ -292,7 +292,9 @@ public final class Assignment {
     if (dropsPart && Warnings.isStrictMode()) {
       Warnings.raiseNote(
           SqlError.TRUNCATED_VALUE,
-          createIncorrectTemporalError(type, value, columnName).getMessage());
+          createIncorrectTemporalError(
+                  type, value instanceof Temporal ? temporal : value, columnName)
+              .getMessage());
     } else if (dropsPart) {
       noteTruncation(columnName);
     }
