@@ -3,13 +3,17 @@ package io.cellgate.simulation.scenario;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.router.routing.ClusterMonitor;
+import io.cellgate.simulation.cluster.SimulatedCluster;
+import io.cellgate.simulation.runtime.Machine;
 import io.cellgate.simulation.workload.Operation.Kind;
 import io.cellgate.simulation.workload.Row;
 import io.cellgate.simulation.workload.SessionPlan;
 import io.cellgate.simulation.workload.SessionPlan.Mode;
 import io.cellgate.simulation.workload.SessionRecord;
 import io.cellgate.simulation.workload.Statement;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -61,9 +65,19 @@ final class RouterWritesScenarioTest extends Scenario {
   void restartedRouterSeesItsEarlierWrites() {
     holdSiteCutBack();
     run("a", planWrite(X));
+    // The new router hears of the lagging shard first, so its site cut starts below the write.
+    Set<Machine> replicas = SimulatedCluster.getMachines(cluster.getReplicas(0));
+    Set<Machine> routers = SimulatedCluster.getMachines(cluster.getRouters());
+    Cancellable partition =
+        cluster
+            .getNetwork()
+            .partition(
+                (sender, receiver) -> replicas.contains(sender) && routers.contains(receiver));
+    runForMillis(100);
     getRouter("a").crash();
     getRouter("a").start();
-    runForMillis(1);
+    runForMillis(300);
+    partition.cancel();
 
     assertThat(countSeenWrites(run("a", planRead(Mode.CUT, X)))).containsExactly(1);
   }
@@ -95,7 +109,7 @@ final class RouterWritesScenarioTest extends Scenario {
   void guaranteeHoldsWhenAnotherSitesRouterOrThisRouterPauses() {
     addFault(getRouter("b").pause());
     runForMillis(1000);
-    var pause = getRouter("a").pause();
+    Cancellable pause = getRouter("a").pause();
     runForMillis(2000);
     pause.cancel();
 

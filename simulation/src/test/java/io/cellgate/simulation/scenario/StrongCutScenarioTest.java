@@ -167,15 +167,17 @@ final class StrongCutScenarioTest extends Scenario {
         cluster
             .getNetwork()
             .partition((sender, receiver) -> ends.contains(sender) && ends.contains(receiver)));
-    // A shard that lags by more than the rounds take holds the site cut below the write.
-    cluster.getReplicas(0).stream()
-        .skip(1)
-        .forEach(replica -> addFault(delayApplyMillis(replica, 3400)));
-    addFault(getRouter("a").pause());
-    runForMillis(3500);
+    // Without a quorum, shard 0 holds the site cut below the write for longer than the rounds take.
+    cluster.getReplicas(0).forEach(this::isolateFromPeers);
+    // Its primary closes positions until it appends the next entry.
+    runForMillis(340);
     run("b", planWrite(Y));
+    SessionRecord snapshot = start("c", planRead(Mode.LONG_SNAPSHOT, Y));
+    runForMillis(3500);
+    heal();
+    simulation.waitForSessions();
 
-    assertThat(countSeenWrites(run("c", planRead(Mode.LONG_SNAPSHOT, Y)))).containsExactly(1);
+    assertThat(countSeenWrites(snapshot)).containsExactly(1);
   }
 
   private static SessionPlan planReadOfXThenY() {
