@@ -270,6 +270,15 @@ public final class Replica {
     }
 
     @Override
+    public void onClosedPosition() {
+      // An entry that is not applied yet has an apply task, which then adopts the position.
+      if (!transfer.isInstalling() && state.applyClosedPosition(log.getClosedPosition())) {
+        reads.onProgress();
+        reporter.reportProgress();
+      }
+    }
+
+    @Override
     public void onElected(long term, long firstIndex) {
       firstIndexOfTerm = firstIndex;
     }

@@ -16,6 +16,7 @@ import io.cellgate.replication.log.LogIdentity;
 import io.cellgate.replication.log.LogWriter;
 import io.cellgate.replication.log.RollbackRecord;
 import io.cellgate.replication.log.SegmentedLog;
+import io.cellgate.replication.peer.ClosedPositionExchange;
 import io.cellgate.replication.peer.PeerLinks;
 import io.cellgate.replication.peer.SnapshotReceiver;
 import io.cellgate.replication.peer.SnapshotSender;
@@ -36,6 +37,9 @@ public final class RaftLog implements ReplicatedLog {
 
   /** A timer that would fire more than this before its deadline is moved, to save its wake-up. */
   private static final long MAX_TIMER_LEAD_NANOS = MILLISECONDS.toNanos(50);
+
+  /** A prime that spreads the hash codes of similar node ids over the idle interval. */
+  private static final long TIMER_PHASE_MULTIPLIER = 37_000_003;
 
   private final ReplicationEnvironment environment;
   private final ReplicationOptions options;
@@ -126,6 +130,11 @@ public final class RaftLog implements ReplicatedLog {
             environment.getReplicaIds(), snapshots, consensus::acceptsSnapshot, this::onInstalled);
     environment.network().listen(Service.SNAPSHOT, receiver::accept);
     revertGuard.checkEvidence(loop.nanoTime());
+    environment
+        .closedPositions()
+        .setReplica(
+            environment.node().shard(),
+            new ClosedPositionExchange.Member(consensus, revertGuard::isTrusted));
     links.start();
     requestPoll();
   }
@@ -318,6 +327,11 @@ public final class RaftLog implements ReplicatedLog {
     @Override
     public long nanoTime() {
       return loop.nanoTime();
+    }
+
+    @Override
+    public long getTimerPhase() {
+      return environment.node().nodeId().hashCode() * TIMER_PHASE_MULTIPLIER;
     }
 
     @Override

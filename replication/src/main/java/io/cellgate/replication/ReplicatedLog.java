@@ -24,7 +24,7 @@ public interface ReplicatedLog {
   void requestEntry();
 
   /**
-   * Returns the newest closed position whose entry is committed. {@link Listener#onCommit}
+   * Returns the newest closed position whose entry is committed. {@link Listener#onClosedPosition}
    * announces it.
    */
   ClosedPosition getClosedPosition();
@@ -79,11 +79,13 @@ public interface ReplicatedLog {
 
   /** Receives the log's events on the event loop. */
   interface Listener {
-    /**
-     * {@link #getCommitted} or {@link #getClosedPosition} advanced. The state machine pulls entries
-     * at its own pace.
-     */
+    /** {@link #getCommitted} advanced. The state machine pulls entries at its own pace. */
     void onCommit();
+
+    /** {@link #getClosedPosition} advanced. */
+    default void onClosedPosition() {
+      onCommit();
+    }
 
     /**
      * This replica is primary of {@code term}, whose first entry, an empty one, is {@code

@@ -6,6 +6,7 @@ import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.core.topology.Topology;
 import io.cellgate.replication.disk.Disk;
+import io.cellgate.replication.peer.ClosedPositionExchange;
 import io.cellgate.transport.Network;
 import java.util.List;
 
@@ -25,6 +26,7 @@ public record ReplicationEnvironment(
     PositionClock clock,
     Disk disk,
     Disk rollbackRecord,
+    ClosedPositionExchange closedPositions,
     Counters counters) {
   boolean isOnlyReplicaInSite() {
     return topology.getReplicas(node.shard()).stream()

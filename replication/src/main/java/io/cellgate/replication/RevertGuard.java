@@ -107,6 +107,13 @@ final class RevertGuard {
     monitor.clearAlarm();
   }
 
+  /**
+   * Returns whether no alarm is open or unseen. Unlike {@link #checkEvidence}, it takes no action.
+   */
+  boolean isTrusted() {
+    return state == State.TRUSTED && monitor.checkClocks() == alarmCount;
+  }
+
   boolean isPaused() {
     return state == State.PAUSED;
   }

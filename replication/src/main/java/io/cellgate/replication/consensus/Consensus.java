@@ -3,6 +3,7 @@ package io.cellgate.replication.consensus;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.runtime.Counters;
+import io.cellgate.replication.ClosedPosition;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.replication.ReplicatedLog;
@@ -235,6 +236,24 @@ public final class Consensus {
     } else if (follower != null) {
       follower.requestProgress(position, needsEntry);
     }
+  }
+
+  /**
+   * Returns what this replica, if it is primary, can promise at {@code clockPosition}, else null.
+   */
+  public @Nullable ClosedPosition createClosedPosition(long clockPosition) {
+    return primary == null ? null : primary.createClosedPosition(clockPosition);
+  }
+
+  /** Receives a promise of the primary of {@code term}. It needs no poll, and renews no lease. */
+  public void onClosedPosition(long term, ClosedPosition closed) {
+    if (follower != null && term == log.getTerm()) {
+      follower.onClosedPosition(closed);
+    }
+  }
+
+  public long getTerm() {
+    return log.getTerm();
   }
 
   public void transferPrimary(int replicaIndex) {

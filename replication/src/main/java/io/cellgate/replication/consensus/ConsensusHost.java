@@ -6,6 +6,11 @@ import java.util.random.RandomGenerator;
 public interface ConsensusHost {
   long nanoTime();
 
+  /** Returns a time that is equal for the replicas of one node, and differs between nodes. */
+  default long getTimerPhase() {
+    return 0;
+  }
+
   RandomGenerator getRandom();
 
   boolean isConnected(int replica);

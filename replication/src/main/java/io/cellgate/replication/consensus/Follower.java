@@ -50,7 +50,7 @@ final class Follower {
     acknowledgementDue |= now >= nextAcknowledgementTime;
     commitIndex = Math.max(commitIndex, append.commitIndex());
     conditionalCommitIndex = Math.max(conditionalCommitIndex, append.conditionalCommitIndex());
-    closed = append.closed();
+    recordClosedPosition(append.closed());
     Proof proof = append.proof();
     if (proof != null && proof.stamp().incarnation() == replica.incarnation) {
       replica.addProof(proof.stamp().time(), proof.index());
@@ -94,6 +94,19 @@ final class Follower {
     return contained;
   }
 
+  void onClosedPosition(ClosedPosition received) {
+    recordClosedPosition(received);
+    if (log.isTermDurable()) {
+      replica.offerClosedPosition(closed);
+    }
+  }
+
+  private void recordClosedPosition(ClosedPosition received) {
+    if (received.position() > closed.position()) {
+      closed = received;
+    }
+  }
+
   void requestProgress(long position, boolean needsEntry) {
     // A proof is as old as the stamp that it answers, so a new stamp goes first.
     acknowledgementDue |= needsEntry;
@@ -108,6 +121,7 @@ final class Follower {
     if (log.isTermDurable()) {
       replica.commitThrough(Math.max(Math.min(commitIndex, matchIndex), inferCommit(syncedIndex)));
       replica.offerClosedPosition(closed);
+      replica.closeBelowNextEntry(matchIndex);
     }
     if (acknowledgementDue
         || syncedIndex > acknowledgedIndex

@@ -152,7 +152,24 @@ public final class LocalReplica {
   void offerClosedPosition(ClosedPosition offered) {
     if (offered.index() <= committed.index() && offered.position() > closed.position()) {
       closed = offered;
-      listener.onCommit();
+      listener.onClosedPosition();
+    }
+  }
+
+  /**
+   * Closes the positions up to the first uncommitted entry. A later primary keeps that entry, or
+   * starts a lease above the committed one.
+   *
+   * @param matchIndex the log equals the current primary's through this index
+   */
+  void closeBelowNextEntry(long matchIndex) {
+    long nextIndex = committed.index() + 1;
+    if (nextIndex <= matchIndex && committed.term() == log.getTerm() && log.isInMemory(nextIndex)) {
+      long position =
+          Math.min(
+              log.getEntry(nextIndex).position() - 1,
+              committed.position() + ReplicatedLog.LEASE_NANOS);
+      offerClosedPosition(new ClosedPosition(committed.index(), position));
     }
   }
 

@@ -29,6 +29,7 @@ final class Primary {
    */
   private static final long EMPTY_ENTRY_INTERVAL_NANOS = ReplicatedLog.LEASE_NANOS * 5 / 8;
 
+  private static final long ALIGNMENT_NANOS = MILLISECONDS.toNanos(100);
   private static final long MAX_REQUEST_LEAD_NANOS = MILLISECONDS.toNanos(100);
   private static final long PROOF_INTERVAL_NANOS = MILLISECONDS.toNanos(1);
 
@@ -161,6 +162,7 @@ final class Primary {
       closePosition(now);
     }
     replica.offerClosedPosition(closed);
+    replica.closeBelowNextEntry(log.getLast().index());
     batchSchedule.update(log.getLast().index(), now);
     long deadline = Math.min(getEmptyEntryTime(), getCloseTime());
     for (FollowerProgress follower : followers) {
@@ -192,15 +194,24 @@ final class Primary {
     if (uncommittedCount >= MAX_UNCOMMITTED_ENTRIES_WHILE_IDLE) {
       return Long.MAX_VALUE;
     }
-    return lastAppendTime
-        + (entryRequested ? REQUESTED_PROGRESS_INTERVAL_NANOS : EMPTY_ENTRY_INTERVAL_NANOS);
+    return entryRequested
+        ? lastAppendTime + REQUESTED_PROGRESS_INTERVAL_NANOS
+        : alignDeadline(lastAppendTime + EMPTY_ENTRY_INTERVAL_NANOS, ALIGNMENT_NANOS);
   }
 
   private long getCloseTime() {
     boolean requested =
         requestedPosition > Math.max(closed.position(), log.getLast().position())
             && closed.position() < getClosedPositionLimit();
-    return lastProgressTime + (requested ? REQUESTED_PROGRESS_INTERVAL_NANOS : idleIntervalNanos);
+    return requested
+        ? lastProgressTime + REQUESTED_PROGRESS_INTERVAL_NANOS
+        : alignDeadline(
+            lastProgressTime + idleIntervalNanos, Math.min(idleIntervalNanos, ALIGNMENT_NANOS) / 2);
+  }
+
+  /** Rounds down, so that the idle primaries of a node share their wake-ups, frames and syncs. */
+  private long alignDeadline(long deadline, long periodNanos) {
+    return deadline - Math.floorMod(deadline - replica.host.getTimerPhase(), periodNanos);
   }
 
   /** This primary appends above its clock, and the next one starts above this limit. */
@@ -208,10 +219,13 @@ final class Primary {
     return log.getLast().position() + ReplicatedLog.LEASE_NANOS;
   }
 
+  ClosedPosition createClosedPosition(long clockPosition) {
+    return new ClosedPosition(
+        log.getLast().index(), Math.min(clockPosition, getClosedPositionLimit()));
+  }
+
   private void closePosition(long now) {
-    closed =
-        new ClosedPosition(
-            log.getLast().index(), Math.min(replica.clock.getPosition(), getClosedPositionLimit()));
+    closed = createClosedPosition(replica.clock.getPosition());
     lastProgressTime = now;
     // After a clock jump, only an entry lets the shard catch up with the others.
     entryRequested |= closed.position() == getClosedPositionLimit();

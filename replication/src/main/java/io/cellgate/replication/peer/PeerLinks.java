@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class PeerLinks {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerLinks.class);
-  private static final int PROTOCOL_VERSION = 2;
+  private static final int PROTOCOL_VERSION = 3;
   private static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(2000);
   private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(25);
   private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(400);
@@ -37,12 +37,26 @@ public final class PeerLinks {
     void onProbe(int sender, ClockProbe probe);
   }
 
-  /** A {@link RaftMessage} or a {@link ClockProbe}, with its sender's position clock. */
+  private enum Kind {
+    CONSENSUS,
+    CLOCK_PROBE,
+    CLOSED_POSITIONS
+  }
+
+  private static final Kind[] KINDS = Kind.values();
+
+  /** A message of any {@link Kind}, with its sender's position clock. */
   public record Envelope(long clockPosition, Message message) implements Message {
     @Override
     public void writeTo(ByteWriter writer) {
       writer.writeVarInt(PROTOCOL_VERSION).writeLong(clockPosition);
-      message.writeTo(writer.writeBoolean(message instanceof ClockProbe));
+      Kind kind =
+          switch (message) {
+            case ClockProbe _ -> Kind.CLOCK_PROBE;
+            case ClosedPositionBatch _ -> Kind.CLOSED_POSITIONS;
+            default -> Kind.CONSENSUS;
+          };
+      message.writeTo(writer.writeEnum(kind));
     }
   }
 
@@ -51,6 +65,7 @@ public final class PeerLinks {
   private final ClockMonitor clockMonitor;
   private final Receiver receiver;
   private final @Nullable Connection[] established;
+  private final List<ClosedPositionExchange.Recipient> recipients;
 
   public PeerLinks(
       ReplicationEnvironment environment, ClockMonitor clockMonitor, Receiver receiver) {
@@ -59,6 +74,13 @@ public final class PeerLinks {
     this.replicaIds = environment.getReplicaIds();
     this.receiver = receiver;
     this.established = new Connection[replicaIds.size()];
+    this.recipients =
+        environment.topology().getReplicas(environment.node().shard()).stream()
+            .map(spec ->
+                environment
+                    .closedPositions()
+                    .getRecipient(spec.nodeId(), environment.loop().nanoTime()))
+            .toList();
   }
 
   public void start() {
@@ -98,8 +120,15 @@ public final class PeerLinks {
 
   public void send(int replica, Message message) {
     Connection connection = established[replica];
-    if (connection != null) {
-      connection.send(new Envelope(environment.clock().getPosition(), message));
+    if (connection == null) {
+      return;
+    }
+    long clockPosition = environment.clock().getPosition();
+    connection.send(new Envelope(clockPosition, message));
+    ClosedPositionBatch batch =
+        recipients.get(replica).pollBatch(environment.loop().nanoTime(), clockPosition);
+    if (batch != null && connection.isWritable()) {
+      connection.send(new Envelope(clockPosition, batch));
     }
   }
 
@@ -140,10 +169,11 @@ public final class PeerLinks {
         establishConnection(requireNonNull(connection), version);
       } else if (isCurrent() && message.getRemaining() > 0) {
         environment.clock().observe(message.readLong());
-        if (message.readBoolean()) {
-          receiver.onProbe(replica, ClockProbe.readFrom(message));
-        } else {
-          receiver.onMessage(replica, RaftMessage.readFrom(message));
+        switch (message.readEnum(KINDS)) {
+          case CONSENSUS -> receiver.onMessage(replica, RaftMessage.readFrom(message));
+          case CLOCK_PROBE -> receiver.onProbe(replica, ClockProbe.readFrom(message));
+          case CLOSED_POSITIONS ->
+              environment.closedPositions().receiveBatch(ClosedPositionBatch.readFrom(message));
         }
       }
     }

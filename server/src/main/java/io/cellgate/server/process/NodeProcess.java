@@ -14,6 +14,7 @@ import io.cellgate.replication.ReplicationOptions;
 import io.cellgate.replication.disk.Disk;
 import io.cellgate.replication.disk.DiskErrors;
 import io.cellgate.replication.disk.FileSystemDisk;
+import io.cellgate.replication.peer.ClosedPositionExchange;
 import io.cellgate.server.CommandException;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.DurableFiles;
@@ -144,6 +145,7 @@ public final class NodeProcess {
     List<ReplicaSpec> specs = topology.getHostedReplicas(nodeId);
     long cacheBytes =
         ((long) context.config().getSettings().nodeCacheMebibytes() << 20) / specs.size();
+    ClosedPositionExchange closedPositions = new ClosedPositionExchange(topology);
     boolean createCluster = Files.exists(creationMarker);
     List<DelayedDisk> logDisks = new ArrayList<>();
     for (ReplicaSpec spec : specs) {
@@ -167,6 +169,7 @@ public final class NodeProcess {
                           clock,
                           logDisk,
                           rollbackRecord,
+                          closedPositions,
                           context.counters()),
                       ReplicationOptions.DEFAULT,
                       createCluster)));

@@ -9,6 +9,7 @@ import io.cellgate.replication.LogCorruptedException;
 import io.cellgate.replication.RaftLog;
 import io.cellgate.replication.ReplicationEnvironment;
 import io.cellgate.replication.disk.Disk;
+import io.cellgate.replication.peer.ClosedPositionExchange;
 import io.cellgate.simulation.runtime.Machine;
 import io.cellgate.simulation.runtime.SimulatedDisk;
 import io.cellgate.simulation.runtime.SimulatedEngineFiles;
@@ -137,6 +138,7 @@ public final class SimulatedNode extends Member {
                             clock,
                             logDisk,
                             recordDisk,
+                            new ClosedPositionExchange(cluster.getTopology()),
                             cluster.getCounters()),
                         cluster.getConfig().replication(),
                         createCluster),

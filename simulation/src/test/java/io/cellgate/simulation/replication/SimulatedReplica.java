@@ -7,6 +7,7 @@ import io.cellgate.replication.LogCorruptedException;
 import io.cellgate.replication.RaftLog;
 import io.cellgate.replication.ReplicatedLog;
 import io.cellgate.replication.ReplicationEnvironment;
+import io.cellgate.replication.peer.ClosedPositionExchange;
 import io.cellgate.simulation.replication.ChecksumStateMachine.State;
 import io.cellgate.simulation.runtime.Machine;
 import io.cellgate.simulation.runtime.SimulatedDisk;
@@ -80,6 +81,7 @@ final class SimulatedReplica {
             clock,
             disk.attach(process, this::recordSyncedPositions),
             rollbackRecord.attach(process, _ -> {}),
+            new ClosedPositionExchange(shard.topology),
             counters);
     stateMachine = new ChecksumStateMachine(this, process, clock, shard.invariants);
     try {
