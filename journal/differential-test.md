@@ -1,4 +1,4 @@
-# Differential test against MariaDB
+# Differential test
 
 ## Problem
 
@@ -107,3 +107,19 @@ The test was edited after seeds 20000-21199 failed, and then passed on other see
 | Grouped strings are folded without NUL | As strict as before. Folding only hides which member stands for a group, and a wrong merge changes the row count | Kept |
 | Every `ROUND` of an integer was wrapped in a `CAST` | The difference is MariaDB's own (its commit 9840bb21ef) and needs negative digits. The cast also hid the result type for other digits | Only `ROUND(x, -1)` is cast |
 | `FIELD` was dropped from mixed types | Not specific to MariaDB, as the comment said: the older MySQL sources that were found have the same signed comparison. The docs rightly list it as cellgate's choice. All of `FIELD`'s conversions had become unchecked | Only 64-bit operands are left out |
+
+## The switch to MySQL 8.4
+
+The sections above describe the comparison with MariaDB. The test now talks to MySQL through a client of its own, because JDBC hides
+column types and cannot send every wire type. With the known faults fixed, the first run differed in 237 of 12,275 statements.
+
+Copied from MySQL although it looks accidental: `IF` and `CASE` convert from the chosen branch's own type; a `TIME` expression compares with
+a string as text; `FIELD`, `LOCATE` and `REPLACE` use one argument's collation; `GREATEST` returns the last of equal strings; a zero
+difference loses its scale.
+
+Tried and reverted: comparing a `TIME` column with an `IN` list as text. MySQL misses rows there only with `NULL` or parameters in the list,
+so it is a defect and no rule. The generator avoids it, and says so beside each such exclusion.
+
+`utf8mb4_general_ci` and `utf8mb4_unicode_ci` have MySQL's weights for all code points up to U+1FFFF. `utf8mb4_0900_ai_ci` does not: 4,241 characters
+have weights that Unicode 9 lacks, and 36 adjacent pairs of older ones are in another order. Keys and shard hashes store these weights, so a
+fix needs a second collation and a migration of tables. That is not built.

@@ -43,7 +43,8 @@ record Outcome(
         "",
         response.columns().stream().map(column -> describeType(column, kind)).toList(),
         rows,
-        kind == Kind.SINGLE_OPERATION && response.warningCount() > 0 && !rows.isEmpty()
+        // MySQL converts the literals of a prepared statement, and warns, when it is prepared.
+        kind == Kind.SINGLE_OPERATION && (!request.prepared() || !request.parameters().isEmpty()) && response.warningCount() > 0 && !rows.isEmpty()
             ? readWarningCodes(client)
             : List.of());
   }

@@ -43,8 +43,9 @@ final class ArithmeticBinder {
   }
 
   private BoundExpression toBitOperand(BoundExpression operand) {
-    return operand.type().kind() == TypeKind.DECIMAL
-        ? coercions.toLong(operand)
+    // A CASE passes on the bits of an unsigned branch.
+ boolean isCase = operand instanceof Call call && call.operator() == Operator.CASE;
+ return operand.type().kind() == TypeKind.DECIMAL && !isCase ? coercions.toLong(operand)
         : coercions.toNumber(operand);
   }
 

@@ -22,6 +22,9 @@ final class Casts {
     if (target.kind() == TypeKind.BIGINT) {
       return castToInteger(call, values[0]);
     }
+    if (target.kind() == TypeKind.JSON) {
+      return JsonFunctions.normalizeArgument((String) values[0]);
+    }
     Object value = Conversions.convert(call, values);
     if (value == null) {
       return null;

@@ -47,9 +47,7 @@ final class CommonType {
 
   private static SqlType resolveNumber(List<SqlType> types, int scale) {
     TypeKind kind = types.stream().map(SqlType::kind).reduce(CommonType::mergeKinds).orElseThrow();
-    if (kind == TypeKind.FLOAT && types.contains(SqlType.UNSIGNED_BIGINT)) {
-      return SqlType.DOUBLE;
-    }
+    
     if (kind.getFamily() != TypeFamily.INTEGER) {
       return kind == TypeKind.DECIMAL ? SqlType.ofDecimal(scale) : SqlType.of(kind, 0, 0);
     }
@@ -70,8 +68,8 @@ final class CommonType {
       return TypeKind.DOUBLE;
     }
     if (kinds.contains(TypeKind.FLOAT)) {
-      // MySQL merges BIGINT and FLOAT to FLOAT, although it does not do so for INT.
-      return kinds.contains(TypeKind.INT) || kinds.contains(TypeKind.DECIMAL)
+      // MySQL is not symmetric here: FLOAT and then BIGINT stay FLOAT.
+ return left == TypeKind.BIGINT || kinds.contains(TypeKind.INT) || kinds.contains(TypeKind.DECIMAL)
           ? TypeKind.DOUBLE
           : TypeKind.FLOAT;
     }

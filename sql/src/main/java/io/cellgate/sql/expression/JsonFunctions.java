@@ -7,6 +7,7 @@ import io.cellgate.sql.SqlError;
 import io.cellgate.sql.type.Assignment;
 import io.cellgate.sql.type.JsonText;
 import io.cellgate.sql.type.Values;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class JsonFunctions {
   private static final Pattern PATH_STEP =
       Pattern.compile(
-          "\\G\\s*(?:\\.([\\p{L}_$][\\p{L}\\d_$]*+)|\\.\"([^\"\\\\]*+)\"|\\[\\s*(?:(\\d{1,9})|last(?:\\s*-\\s*(\\d{1,9}))?)\\s*])\\s*");
+          "\\G\\s*(?:\\.\\s*([\\p{L}_$][\\p{L}\\d_$]*+)|\\.\"([^\"\\\\]*+)\"|\\[\\s*(?:(\\d{1,9})|last(?:\\s*-\\s*(\\d{1,9}))?)\\s*])\\s*");
 
   private JsonFunctions() {}
 
@@ -45,9 +46,17 @@ final class JsonFunctions {
     }
   }
 
+  static String normalizeArgument(String text) {
+    return readArgument(text, JsonText::normalize);
+  }
+
   private static JsonNode parseArgument(String text) {
+    return readArgument(text, JsonText::parse);
+  }
+
+  private static <T> T readArgument(String text, Function<String, T> reader) {
     try {
-      return JsonText.parse(text);
+      return reader.apply(text);
     } catch (DatabaseException e) {
       throw QueryError.INVALID_JSON_ARGUMENT.toException(String.valueOf(e.getMessage()));
     }

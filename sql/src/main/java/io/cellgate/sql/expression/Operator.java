@@ -94,10 +94,10 @@ public enum Operator {
   CONCAT_WS(StringFunctions::evaluateConcatWithSeparator),
   CHAR_LENGTH(
       acceptBytes((_, values) -> (long) StringFunctions.countCharacters((String) values[0]))),
-  UPPER(
-      acceptBytes((call, values) -> StringFunctions.mapCase(call, values, Character::toUpperCase))),
-  LOWER(
-      acceptBytes((call, values) -> StringFunctions.mapCase(call, values, Character::toLowerCase))),
+  UPPER(acceptBytes(CaseMapping::mapCase)),
+ LOWER(acceptBytes(CaseMapping::mapCase)),
+ /** A string, and the highest code point that it may have. */
+ REQUIRE_CODE_POINTS(propagateNull(StringFunctions::requireCodePoints)),
   SUBSTRING(acceptBytes(StringFunctions::getSubstring)),
   LEFT(acceptBytes((_, values) -> StringFunctions.getPrefix((String) values[0], (Long) values[1]))),
   RIGHT(

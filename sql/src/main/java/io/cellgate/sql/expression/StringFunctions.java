@@ -16,7 +16,6 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Functions that build strings. Positions count characters from 1, or bytes in binary strings. */
@@ -58,12 +57,12 @@ final class StringFunctions {
     return text.codePointCount(0, text.length());
   }
 
-  static Object mapCase(Call call, Object[] values, IntUnaryOperator mapping) {
-    if (call.type().getFamily() == TypeFamily.BYTES) {
-      return values[0];
+  /** MySQL replaces the characters that a smaller character set lacks, which is refused. */
+  static Object requireCodePoints(Call call, Object[] values) {
+    if (((String) values[0]).codePoints().anyMatch(codePoint -> codePoint > (Long) values[1])) {
+      throw SqlError.unsupported("converting " + Assignment.quote(values[0]) + " to a character set that lacks its characters");
     }
-    int[] codePoints = ((String) values[0]).codePoints().map(mapping).toArray();
-    return new String(codePoints, 0, codePoints.length);
+    return values[0];
   }
 
   static Object getSubstring(Call call, Object[] values) {
