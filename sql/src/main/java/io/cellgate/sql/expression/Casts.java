@@ -1,6 +1,5 @@
 package io.cellgate.sql.expression;
 
-import io.cellgate.sql.QueryError;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.Warnings;
 import io.cellgate.sql.type.Assignment;
@@ -57,7 +56,7 @@ final class Casts {
       Conversions.checkNumericText(TypeFamily.INTEGER, SqlType.STRING, value);
       if (Conversions.fitsBits(integer) && !Numbers.isInRange(call.type(), integer)) {
         Warnings.raiseWarning(
-            QueryError.UNKNOWN_ERROR,
+            SqlError.UNKNOWN_ERROR,
             isUnsigned
                 ? "Cast to unsigned converted negative integer to its positive complement"
                 : "Cast to signed converted positive out-of-range integer to its negative complement");

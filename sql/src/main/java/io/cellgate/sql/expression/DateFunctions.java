@@ -2,7 +2,6 @@ package io.cellgate.sql.expression;
 
 import static java.util.Objects.requireNonNull;
 
-import io.cellgate.sql.QueryError;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.Warnings;
 import io.cellgate.sql.type.Numbers;
@@ -43,7 +42,7 @@ final class DateFunctions {
     if (result == null || !Temporals.isInRange(result)) {
       if (start != null) {
         Warnings.raiseWarning(
-            QueryError.DATETIME_OVERFLOW, "Datetime function: datetime field overflow");
+            SqlError.DATETIME_OVERFLOW, "Datetime function: datetime field overflow");
       }
       return null;
     }

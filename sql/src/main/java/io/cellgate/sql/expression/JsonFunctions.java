@@ -2,7 +2,6 @@ package io.cellgate.sql.expression;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cellgate.core.error.DatabaseException;
-import io.cellgate.sql.QueryError;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.type.Assignment;
 import io.cellgate.sql.type.JsonText;
@@ -58,7 +57,7 @@ final class JsonFunctions {
     try {
       return reader.apply(text);
     } catch (DatabaseException e) {
-      throw QueryError.INVALID_JSON_ARGUMENT.toException(String.valueOf(e.getMessage()));
+      throw SqlError.INVALID_JSON_ARGUMENT.toException(String.valueOf(e.getMessage()));
     }
   }
 

@@ -2,7 +2,6 @@ package io.cellgate.sql.expression;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.cellgate.sql.QueryError;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.Warnings;
 import io.cellgate.sql.type.Assignment;
@@ -159,7 +158,7 @@ final class StringFunctions {
     String digits = (String) decodeBytes(values[0]);
     if (!digits.chars().allMatch(HexFormat::isHexDigit)) {
       Warnings.raiseWarning(
-          QueryError.INCORRECT_FUNCTION_ARGUMENT,
+          SqlError.INCORRECT_FUNCTION_ARGUMENT,
           "Incorrect string value: " + Assignment.quote(values[0]) + " for function unhex");
       return null;
     }

@@ -1,7 +1,7 @@
 package io.cellgate.sql.plan;
 
 import io.cellgate.core.error.DatabaseException;
-import io.cellgate.sql.QueryError;
+import io.cellgate.sql.SqlError;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.Call;
 import io.cellgate.sql.expression.ColumnSlot;
@@ -140,10 +140,10 @@ final class GroupingCheck {
             table.getDefinition().columns().get(slot - table.firstSlot()).name());
     String suffix = "; this is incompatible with sql_mode=only_full_group_by";
     return groupKeys.isEmpty()
-        ? QueryError.COLUMN_WITHOUT_GROUP_BY.toException(
+        ? SqlError.COLUMN_WITHOUT_GROUP_BY.toException(
             "In aggregated query without GROUP BY, expression %s contains nonaggregated column '%s'%s"
                 .formatted(position, name, suffix))
-        : QueryError.COLUMN_NOT_GROUPED.toException(
+        : SqlError.COLUMN_NOT_GROUPED.toException(
             "Expression %s is not in GROUP BY clause and contains nonaggregated column '%s' which is not functionally dependent on columns in GROUP BY clause%s"
                 .formatted(position, name, suffix));
   }

@@ -1,6 +1,5 @@
 package io.cellgate.sql.plan;
 
-import io.cellgate.sql.QueryError;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.Select;
 import io.cellgate.sql.expression.Aggregate;
@@ -42,7 +41,7 @@ final class SelectPlanner {
     boolean isAggregated = isGrouped();
     sortKeys = select.orderBy().stream().map(selectList::bindOrderItem).toList();
     if (isGrouped() && !isAggregated) {
-      throw QueryError.AGGREGATE_ONLY_IN_ORDER_BY.toException(
+      throw SqlError.AGGREGATE_ONLY_IN_ORDER_BY.toException(
           "ORDER BY contains an aggregate function and applies to the result of a non-aggregated query");
     }
     // Tables of information_schema declare no keys, from which other columns could follow.
@@ -237,7 +236,7 @@ final class SelectPlanner {
     if (expression instanceof ColumnSlot column) {
       String cause = "DISTINCT with ORDER BY on a value that is not in the select list";
       throw binder.requiresFullGroupBy() && column.slot() < from.getSlotCount()
-          ? QueryError.ORDER_NOT_IN_DISTINCT.toException(
+          ? SqlError.ORDER_NOT_IN_DISTINCT.toException(
               cause + " is incompatible with sql_mode=only_full_group_by")
           : SqlError.unsupported(cause);
     }
