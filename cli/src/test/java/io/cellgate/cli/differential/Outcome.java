@@ -44,7 +44,10 @@ record Outcome(
         response.columns().stream().map(column -> describeType(column, kind)).toList(),
         rows,
         // MySQL converts the literals of a prepared statement, and warns, when it is prepared.
-        kind == Kind.SINGLE_OPERATION && (!request.prepared() || !request.parameters().isEmpty()) && response.warningCount() > 0 && !rows.isEmpty()
+        kind == Kind.SINGLE_OPERATION
+                && (!request.prepared() || !request.parameters().isEmpty())
+                && response.warningCount() > 0
+                && !rows.isEmpty()
             ? readWarningCodes(client)
             : List.of());
   }

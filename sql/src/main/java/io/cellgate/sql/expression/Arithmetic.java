@@ -55,9 +55,9 @@ final class Arithmetic {
   /** Keeps the digits that MySQL keeps, so that 1/3*3 is 1.0000 although 1/3 is 0.3333. */
   static BigDecimal divideDecimals(BigDecimal dividend, BigDecimal divisor) {
     if (dividend.signum() == 0) {
- return BigDecimal.ZERO;
- }
- int dividendScale = Math.max(0, dividend.scale());
+      return BigDecimal.ZERO;
+    }
+    int dividendScale = Math.max(0, dividend.scale());
     int divisorScale = Math.max(0, divisor.scale());
     int wordCount =
         Math.max(
@@ -120,9 +120,9 @@ final class Arithmetic {
           call, Numbers.toDecimal(values[0]).setScale(Math.min(digits, call.type().scale()), mode));
     }
     if (values.length > 1 && (Long) values[1] < -MAX_DOUBLE_EXPONENT) {
- return 0.0;
- }
- double value = Numbers.toDouble(values[0]);
+      return 0.0;
+    }
+    double value = Numbers.toDouble(values[0]);
     double factor = BigDecimal.ONE.scaleByPowerOfTen(Math.abs(digits)).doubleValue();
     double scaled = digits < 0 ? value / factor : value * factor;
     if (Double.isInfinite(scaled)) {
@@ -186,9 +186,12 @@ final class Arithmetic {
         throw createOutOfRangeError(call);
       }
     }
-    BigDecimal result = onDecimals.apply(Numbers.toDecimal(values[0]), Numbers.toDecimal(values[1]));
+    BigDecimal result =
+        onDecimals.apply(Numbers.toDecimal(values[0]), Numbers.toDecimal(values[1]));
     // A zero loses its scale in MySQL, and with it the digits that a later quotient carries.
-    return checkRange(call, result.signum() == 0 && call.operator() != Operator.MULTIPLY ? BigDecimal.ZERO : result);
+    return checkRange(
+        call,
+        result.signum() == 0 && call.operator() != Operator.MULTIPLY ? BigDecimal.ZERO : result);
   }
 
   private static Object checkRange(Call call, double result) {

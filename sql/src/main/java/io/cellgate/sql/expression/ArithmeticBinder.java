@@ -44,8 +44,9 @@ final class ArithmeticBinder {
 
   private BoundExpression toBitOperand(BoundExpression operand) {
     // A CASE passes on the bits of an unsigned branch.
- boolean isCase = operand instanceof Call call && call.operator() == Operator.CASE;
- return operand.type().kind() == TypeKind.DECIMAL && !isCase ? coercions.toLong(operand)
+    boolean isCase = operand instanceof Call call && call.operator() == Operator.CASE;
+    return operand.type().kind() == TypeKind.DECIMAL && !isCase
+        ? coercions.toLong(operand)
         : coercions.toNumber(operand);
   }
 

@@ -47,7 +47,7 @@ final class CommonType {
 
   private static SqlType resolveNumber(List<SqlType> types, int scale) {
     TypeKind kind = types.stream().map(SqlType::kind).reduce(CommonType::mergeKinds).orElseThrow();
-    
+
     if (kind.getFamily() != TypeFamily.INTEGER) {
       return kind == TypeKind.DECIMAL ? SqlType.ofDecimal(scale) : SqlType.of(kind, 0, 0);
     }
@@ -69,7 +69,9 @@ final class CommonType {
     }
     if (kinds.contains(TypeKind.FLOAT)) {
       // MySQL is not symmetric here: FLOAT and then BIGINT stay FLOAT.
- return left == TypeKind.BIGINT || kinds.contains(TypeKind.INT) || kinds.contains(TypeKind.DECIMAL)
+      return left == TypeKind.BIGINT
+              || kinds.contains(TypeKind.INT)
+              || kinds.contains(TypeKind.DECIMAL)
           ? TypeKind.DOUBLE
           : TypeKind.FLOAT;
     }

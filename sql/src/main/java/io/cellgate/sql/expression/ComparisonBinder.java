@@ -78,7 +78,7 @@ final class ComparisonBinder {
                 .map(candidate -> bindRowComparison(Operator.EQUAL, operand, candidate))
                 .toList();
     if (!isScalar) {
-      checkRowCandidates(operand.size(), candidates);
+      checkRowCandidates(operand, candidates);
     }
     BoundExpression converted = equalities.getFirst().operands().getFirst();
     if (!isScalar
@@ -94,10 +94,14 @@ final class ComparisonBinder {
   }
 
   /** MySQL chooses one comparison type for each element of the row, not one for each pair. */
-  private static void checkRowCandidates(int elementCount, List<List<BoundExpression>> candidates) {
-    for (int index = 0; index < elementCount; index++) {
+  private static void checkRowCandidates(
+      List<BoundExpression> operand, List<List<BoundExpression>> candidates) {
+    for (int index = 0; index < operand.size(); index++) {
       int element = index;
-      if (hasMixedTypes(candidates.stream().map(candidate -> candidate.get(element)))) {
+      boolean hasColumn =
+          candidates.stream().anyMatch(candidate -> !candidate.get(element).isConstant());
+      if ((hasColumn || isString(operand.get(index)))
+          && hasMixedTypes(candidates.stream().map(candidate -> candidate.get(element)))) {
         throw SqlError.unsupported("a row IN whose candidates have different types");
       }
     }

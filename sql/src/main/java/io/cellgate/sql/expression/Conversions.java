@@ -50,7 +50,9 @@ final class Conversions {
 
   /** Returns NULL for invalid text only where MySQL does, and refuses the rest. */
   static @Nullable Object convertToTemporal(SqlType target, Object value) {
-    if (target.kind() == TypeKind.TIME && value instanceof String text && text.matches(".*\\dT\\d.*")) {
+    if (target.kind() == TypeKind.TIME
+        && value instanceof String text
+        && text.matches(".*\\dT\\d.*")) {
       // MySQL reads only the year of such text, as minutes and seconds.
       throw createInvalidTemporalError(target, value);
     }

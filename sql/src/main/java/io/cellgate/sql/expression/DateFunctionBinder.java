@@ -190,9 +190,9 @@ final class DateFunctionBinder {
   }
 
   private Call bindUnixTime(BoundExpression value) {
- if (value.type().getFamily() == TypeFamily.BYTES) {
- throw SqlError.unsupported("UNIX_TIMESTAMP of a binary string");
- }
+    if (value.type().getFamily() == TypeFamily.BYTES) {
+      throw SqlError.unsupported("UNIX_TIMESTAMP of a binary string");
+    }
     Coercions.checkConvertible(value.type(), Coercions.PRECISE_DATETIME);
     boolean isMalformedParameter =
         value instanceof Call call

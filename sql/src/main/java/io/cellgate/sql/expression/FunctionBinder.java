@@ -151,10 +151,13 @@ final class FunctionBinder {
       throw SqlError.unsupported("FIELD of dates, times or mixed types; add a CAST");
     }
     if (operands.stream().anyMatch(operand -> operand.type().equals(SqlType.UNSIGNED_BIGINT))
-        && operands.stream().allMatch(operand -> operand.type().getFamily() == TypeFamily.INTEGER)) {
+        && operands.stream()
+            .allMatch(operand -> operand.type().getFamily() == TypeFamily.INTEGER)) {
       // MySQL compares the 64 bits, so -1 equals 2^64 - 1.
       return bindField(
-          operands.stream().<BoundExpression>map(operand -> Call.of(Operator.CAST, SqlType.BIGINT, operand)).toList());
+          operands.stream()
+              .<BoundExpression>map(operand -> Call.of(Operator.CAST, SqlType.BIGINT, operand))
+              .toList());
     }
     SqlType first = operands.getFirst().type();
     List<BoundExpression> compared =
@@ -248,7 +251,8 @@ final class FunctionBinder {
   private Call bindJson(SqlType type, Arguments arguments) {
     TypeFamily family = arguments.get(0).type().getFamily();
     if (arguments.values().size() > 2
-        || arguments.get(0).type().kind() == TypeKind.ENUM || (family != TypeFamily.STRING && family != TypeFamily.NULL)) {
+        || arguments.get(0).type().kind() == TypeKind.ENUM
+        || (family != TypeFamily.STRING && family != TypeFamily.NULL)) {
       throw SqlError.unsupported(
           arguments.functionName() + " with several paths, or on a value that is not text");
     }

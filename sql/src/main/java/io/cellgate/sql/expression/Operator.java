@@ -95,9 +95,9 @@ public enum Operator {
   CHAR_LENGTH(
       acceptBytes((_, values) -> (long) StringFunctions.countCharacters((String) values[0]))),
   UPPER(acceptBytes(CaseMapping::mapCase)),
- LOWER(acceptBytes(CaseMapping::mapCase)),
- /** A string, and the highest code point that it may have. */
- REQUIRE_CODE_POINTS(propagateNull(StringFunctions::requireCodePoints)),
+  LOWER(acceptBytes(CaseMapping::mapCase)),
+  /** A string, and the highest code point that it may have. */
+  REQUIRE_CODE_POINTS(propagateNull(StringFunctions::requireCodePoints)),
   SUBSTRING(acceptBytes(StringFunctions::getSubstring)),
   LEFT(acceptBytes((_, values) -> StringFunctions.getPrefix((String) values[0], (Long) values[1]))),
   RIGHT(

@@ -57,7 +57,8 @@ public final class ParameterInference {
       types[index] = widenType(type);
     } else {
       boolean isNumeric = !getDefaultType(node).equals(SqlType.STRING);
-      SqlType operandType = isNumeric && type.getFamily().isTemporal() ? getDefaultType(node) : type;
+      SqlType operandType =
+          isNumeric && type.getFamily().isTemporal() ? getDefaultType(node) : type;
       getTypeOperands(node).forEach(operand -> assignType(operand, operandType));
     }
   }
@@ -200,7 +201,7 @@ public final class ParameterInference {
       case DECIMAL -> DECIMAL;
       case FLOATING_POINT -> SqlType.DOUBLE;
       case NULL -> SqlType.STRING;
- case STRING -> type.kind() == TypeKind.JSON ? type : SqlType.ofString(type.collation());
+      case STRING -> type.kind() == TypeKind.JSON ? type : SqlType.ofString(type.collation());
       case BYTES -> SqlType.BYTES;
       case DATETIME -> type.kind() == TypeKind.DATE ? SqlType.DATE : Coercions.PRECISE_DATETIME;
       case TIME -> Coercions.PRECISE_TIME;

@@ -59,7 +59,10 @@ final class StringFunctions {
   /** MySQL replaces the characters that a smaller character set lacks, which is refused. */
   static Object requireCodePoints(Call call, Object[] values) {
     if (((String) values[0]).codePoints().anyMatch(codePoint -> codePoint > (Long) values[1])) {
-      throw SqlError.unsupported("converting " + Assignment.quote(values[0]) + " to a character set that lacks its characters");
+      throw SqlError.unsupported(
+          "converting "
+              + Assignment.quote(values[0])
+              + " to a character set that lacks its characters");
     }
     return values[0];
   }
