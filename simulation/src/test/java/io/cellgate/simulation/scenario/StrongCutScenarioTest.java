@@ -161,23 +161,36 @@ final class StrongCutScenarioTest extends Scenario {
   }
 
   @Test
-  void longSnapshotIsStrongWhenItsRouterCannotReachAPrimary() {
-    Set<Machine> ends = Set.of(getRouter("c").getMachine(), getReplica(1, 0).getMachine());
-    addFault(
-        cluster
-            .getNetwork()
-            .partition((sender, receiver) -> ends.contains(sender) && ends.contains(receiver)));
-    // Without a quorum, shard 0 holds the site cut below the write for longer than the rounds take.
+  void longSnapshotWaitsForFreshnessProofsAfterAnIncompleteRound() {
+    cutRouterFromPrimaryOfY();
+    // Without a quorum, shard 0 holds the site cut back, and cannot prove that it is current.
     cluster.getReplicas(0).forEach(this::isolateFromPeers);
-    // Its primary closes positions until it appends the next entry.
-    runForMillis(340);
+    runForMillis(30);
     run("b", planWrite(Y));
     SessionRecord snapshot = start("c", planRead(Mode.LONG_SNAPSHOT, Y));
     runForMillis(3500);
+    assertThat(snapshot.isFinished()).isFalse();
     heal();
     simulation.waitForSessions();
 
     assertThat(countSeenWrites(snapshot)).containsExactly(1);
+  }
+
+  @Test
+  void longSnapshotStartsWhileItsRouterCannotReachAPrimary() {
+    cutRouterFromPrimaryOfY();
+    run("b", planWrite(Y));
+
+    assertThat(countSeenWrites(run("c", planRead(Mode.LONG_SNAPSHOT, Y)))).containsExactly(1);
+  }
+
+  private void cutRouterFromPrimaryOfY() {
+    addFault(cluster.getNetwork().partition(this::isLinkToPrimaryOfY));
+  }
+
+  private boolean isLinkToPrimaryOfY(Machine sender, Machine receiver) {
+    Set<Machine> ends = Set.of(getRouter("c").getMachine(), getReplica(1, 0).getMachine());
+    return ends.contains(sender) && ends.contains(receiver);
   }
 
   private static SessionPlan planReadOfXThenY() {
@@ -189,10 +202,7 @@ final class StrongCutScenarioTest extends Scenario {
 
   /** The link then backs off for long enough to miss one round. */
   private void disconnectFromPrimaryOfY() {
-    Set<Machine> ends = Set.of(getRouter("c").getMachine(), getReplica(1, 0).getMachine());
-    cluster
-        .getNetwork()
-        .resetConnections((sender, receiver) -> ends.contains(sender) && ends.contains(receiver));
+    cluster.getNetwork().resetConnections(this::isLinkToPrimaryOfY);
   }
 
   private static Cancellable delayApplyMillis(SimulatedNode replica, long millis) {
