@@ -8,6 +8,7 @@ import io.cellgate.server.CommandException;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.workload.verify.Recording;
 import io.cellgate.workload.verify.history.Event;
+import io.cellgate.workload.verify.history.IsolationLevel;
 import io.cellgate.workload.verify.history.Operation;
 import io.cellgate.workload.verify.history.Step;
 import java.io.IOException;
@@ -70,6 +71,7 @@ public record RepeatedExports(ClusterConfig config) implements Recording.Activit
         .appendOperation(
             new Operation(
                 Operation.Kind.EXPORT,
+                IsolationLevel.REPEATABLE_READ,
                 config.getRouters().getFirst().site(),
                 "",
                 startNanos,

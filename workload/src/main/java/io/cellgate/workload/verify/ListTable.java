@@ -18,7 +18,11 @@ public record ListTable(String database, int slotCount) {
   private static final int PADDING_BYTES = 4500;
 
   /** A SELECT without its first word, and the keys that it must answer for. */
-  record Query(String text, List<Long> parameters, List<Long> keys) {}
+  record Query(String text, List<Long> parameters, List<Long> keys, boolean locksRows) {
+    Query withLockClause(String clause) {
+      return new Query(text + " " + clause, parameters, keys, true);
+    }
+  }
 
   public String getName() {
     return database + ".lists";
@@ -57,11 +61,7 @@ public record ListTable(String database, int slotCount) {
   /** The only query with parameters, which makes it a prepared statement. */
   Query selectKey(long key) {
     return new Query(
-        formatSelect("WHERE slot = ? AND id = ?"), List.of(key % slotCount, key), List.of(key));
-  }
-
-  Query lockKeys(List<Long> keys) {
-    return createQuery("WHERE " + formatKeyCondition(keys) + " FOR UPDATE", keys);
+        formatSelect("WHERE slot = ? AND id = ?"), List.of(key % slotCount, key), List.of(key), false);
   }
 
   /** Reads the secondary index of every shard. */
@@ -133,7 +133,7 @@ public record ListTable(String database, int slotCount) {
   }
 
   private Query createQuery(String condition, List<Long> keys) {
-    return new Query(formatSelect(condition), List.of(), keys);
+    return new Query(formatSelect(condition), List.of(), keys, false);
   }
 
   private String formatSelect(String condition) {

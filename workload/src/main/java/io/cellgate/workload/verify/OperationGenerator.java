@@ -1,5 +1,6 @@
 package io.cellgate.workload.verify;
 
+import io.cellgate.workload.verify.history.IsolationLevel;
 import io.cellgate.workload.verify.history.Operation;
 import io.cellgate.workload.verify.history.Step;
 import java.sql.SQLException;
@@ -60,6 +61,7 @@ final class OperationGenerator {
 
   /** Returns the id of the group that it tried to write. */
   long runWrite(Operation.Kind kind) throws InterruptedException {
+    drawIsolation(kind);
     KeySpace.Group group = keySpace.drawActiveGroup(random);
     boolean succeeded =
         session.runOperation(
@@ -77,6 +79,7 @@ final class OperationGenerator {
   }
 
   private void runRead(Operation.Kind kind) throws InterruptedException {
+    drawIsolation(kind);
     boolean isCurrent = kind.isOnPrimaries() || kind.isStrong();
     Handoff handoff = drawChance(isCurrent ? 60 : 20) ? latestHandoff.get() : null;
     long groupId = handoff == null ? keySpace.drawGroupToRead(random) : handoff.groupId();
@@ -164,15 +167,10 @@ final class OperationGenerator {
           session.read(
               table.selectKeys(KeySpace.drawKeys(group.getId(), random.nextInt(1, 3), random)));
       case 3 -> session.read(drawQuery(group.getId()));
-      case 4 -> session.read(table.lockKeys(KeySpace.drawKeys(group.getId(), 1, random)));
-      case 5, 6 -> {
-        Step.Row append = group.createAppends(1, random).getFirst();
-        String elements =
-            session.read(table.selectKeys(List.of(append.key()))).getFirst().elements();
-        session.append(
-            table.formatOverwrite(new Step.Row(append.key(), elements + append.elements())),
-            List.of(append));
-      }
+      case 4 ->
+          session.read(
+              drawQuery(group.getId()).withLockClause(drawChance(50) ? "FOR UPDATE" : "FOR SHARE"));
+      case 5, 6 -> readAndOverwrite(group.createAppends(1, random).getFirst());
       case 7 -> {
         List<Step.Row> appends = group.createAppends(random.nextInt(1, 3), random);
         session.execute("SAVEPOINT before_append");
@@ -185,6 +183,28 @@ final class OperationGenerator {
         session.appendOrContinue(drawAppendStatement(appends), appends);
       }
     }
+  }
+
+  /** READ COMMITTED may lose an update, unless the row exists and is locked. */
+  private void readAndOverwrite(Step.Row append) throws SQLException {
+    boolean needsLock = session.getIsolation() == IsolationLevel.READ_COMMITTED;
+    ListTable.Query query = table.selectKeys(List.of(append.key()));
+    String elements =
+        session.read(needsLock ? query.withLockClause("FOR UPDATE") : query).getFirst().elements();
+    session.append(
+        needsLock && elements.isEmpty()
+            ? table.formatAppend(List.of(append))
+            : table.formatOverwrite(new Step.Row(append.key(), elements + append.elements())),
+        List.of(append));
+  }
+
+  /** As in MySQL, only REPEATABLE READ can start with a consistent snapshot. */
+  private void drawIsolation(Operation.Kind kind) {
+    IsolationLevel[] levels = IsolationLevel.values();
+    session.setIsolation(
+        kind == Operation.Kind.LONG_SNAPSHOT
+            ? IsolationLevel.REPEATABLE_READ
+            : levels[random.nextInt(levels.length)]);
   }
 
   private String drawAppendStatement(List<Step.Row> appends) {

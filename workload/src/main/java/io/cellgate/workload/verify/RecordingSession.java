@@ -6,6 +6,7 @@ import io.cellgate.workload.client.ConnectionFactory;
 import io.cellgate.workload.client.SqlErrors;
 import io.cellgate.workload.client.Statements;
 import io.cellgate.workload.client.Target;
+import io.cellgate.workload.verify.history.IsolationLevel;
 import io.cellgate.workload.verify.history.Operation;
 import io.cellgate.workload.verify.history.Step;
 import java.sql.Connection;
@@ -45,6 +46,8 @@ final class RecordingSession implements AutoCloseable {
   private int routerIndex;
   private @Nullable Connection connection;
   private String readMode = DEFAULT_READ_MODE;
+  private IsolationLevel connectionIsolation = IsolationLevel.REPEATABLE_READ;
+  private IsolationLevel isolation = IsolationLevel.REPEATABLE_READ;
 
   /** The last operation that is known to have raised this connection's token, or -1. */
   private int previousIndex = -1;
@@ -63,6 +66,15 @@ final class RecordingSession implements AutoCloseable {
     this.routerIndex = homeRouterIndex;
   }
 
+  /** Sets the level of all later operations. */
+  void setIsolation(IsolationLevel newIsolation) {
+    isolation = newIsolation;
+  }
+
+  IsolationLevel getIsolation() {
+    return isolation;
+  }
+
   /** Runs and records one operation, and returns whether it succeeded. */
   boolean runOperation(Operation.Kind kind, Body body) throws InterruptedException {
     resetOperation();
@@ -75,13 +87,11 @@ final class RecordingSession implements AutoCloseable {
       }
       outcome = body.run() ? Operation.Outcome.SUCCEEDED : Operation.Outcome.ROLLED_BACK;
     } catch (SQLException e) {
-      int code = addError(e);
-      boolean isDefinite =
-          code != Operation.Failure.NO_RESPONSE && code != Operation.Failure.OUTCOME_UNKNOWN;
+      boolean isDefinite = addError(e).isDefinite();
       outcome = isCommitSent && !isDefinite ? Operation.Outcome.UNKNOWN : Operation.Outcome.FAILED;
     }
     int index = recordOperation(kind, startNanos, outcome);
-    boolean hasRead = steps.stream().anyMatch(step -> step.type() == Step.Type.READ);
+    boolean hasRead = steps.stream().anyMatch(step -> step.type().isRead() && !step.rows().isEmpty());
     if (outcome == Operation.Outcome.SUCCEEDED || (hasRead && !outcome.mayHaveEffect())) {
       previousIndex = index;
     }
@@ -125,11 +135,13 @@ final class RecordingSession implements AutoCloseable {
 
   List<Step.Row> read(ListTable.Query query) throws SQLException {
     long startNanos = recording.getElapsedNanos();
+    Step.Type type = query.locksRows() ? Step.Type.LOCKING_READ : Step.Type.READ;
+    steps.add(new Step(type, startNanos, List.of()));
     List<Step.Row> rows = queryRows("SELECT " + hint + query.text(), query.parameters());
     Set<Long> absentKeys = new LinkedHashSet<>(query.keys());
     rows.forEach(row -> absentKeys.remove(row.key()));
     absentKeys.forEach(key -> rows.add(new Step.Row(key, "")));
-    steps.add(new Step(Step.Type.READ, startNanos, rows));
+    steps.set(steps.size() - 1, new Step(type, startNanos, rows));
     return rows;
   }
 
@@ -200,6 +212,7 @@ final class RecordingSession implements AutoCloseable {
     ConnectionFactory.closeQuietly(connection);
     connection = null;
     readMode = DEFAULT_READ_MODE;
+    connectionIsolation = IsolationLevel.REPEATABLE_READ;
     previousIndex = -1;
   }
 
@@ -231,6 +244,7 @@ final class RecordingSession implements AutoCloseable {
         .appendOperation(
             new Operation(
                 kind,
+                isolation,
                 target.routers().get(routerIndex).site(),
                 target.routers().get(routerIndex).toString(),
                 startNanos,
@@ -242,10 +256,9 @@ final class RecordingSession implements AutoCloseable {
                 errors));
   }
 
-  private int addError(SQLException error) {
-    int code = Math.max(error.getErrorCode(), Operation.Failure.NO_RESPONSE);
-    errors.add(new Operation.Failure(code, String.valueOf(error.getMessage())));
-    return code;
+  private Operation.Failure addError(SQLException error) {
+    errors.add(Operation.Failure.fromException(error));
+    return errors.getLast();
   }
 
   private void prepareConnection(Operation.Kind kind) throws SQLException {
@@ -255,6 +268,10 @@ final class RecordingSession implements AutoCloseable {
       execute(
           "SET innodb_lock_wait_timeout = %s, max_staleness = '%sms'"
               .formatted(LOCK_WAIT_SECONDS, maxStaleness.toMillis()));
+    }
+    if (isolation != connectionIsolation) {
+      execute(isolation.formatStatement());
+      connectionIsolation = isolation;
     }
     String mode =
         kind.isOnPrimaries()

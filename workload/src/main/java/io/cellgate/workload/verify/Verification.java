@@ -20,6 +20,7 @@ import io.cellgate.workload.verify.history.Event;
 import io.cellgate.workload.verify.history.History;
 import io.cellgate.workload.verify.history.HistoryFile;
 import io.cellgate.workload.verify.history.Operation;
+import io.cellgate.workload.verify.locks.GuardWorkload;
 import io.cellgate.workload.verify.schema.SchemaWorkload;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -107,6 +108,7 @@ public final class Verification {
     List<Integer> shardsBySlot;
     try (RetryingConnection connection = target.openRetryingConnection()) {
       shardsBySlot = connection.run(table::createTable);
+      GuardWorkload.createTables(connection, table.database());
     }
     RunClock clock = new RunClock(System.nanoTime());
     History.Header header =
@@ -122,6 +124,8 @@ public final class Verification {
       tasks.add(() -> rebuildIndexes(recording));
       SchemaWorkload schemaChanges = new SchemaWorkload(target, seeds.split());
       tasks.add(() -> schemaChanges.run(recording));
+      GuardWorkload guards = new GuardWorkload(target, recording, seeds.split());
+      tasks.addAll(guards.createClients());
       Tasks.runAll(tasks, List.of());
       // After this, a replica may miss nothing, and commits with an unknown outcome have ended.
       Thread.sleep(RecordingSession.DEFAULT_STALENESS);
@@ -129,6 +133,7 @@ public final class Verification {
         readAllLists(recording, routerIndex, FINAL_REPLICA_READ);
       }
       readAllLists(recording, 0, FINAL_PRIMARY_READ);
+      guards.recordFinalEntries();
     }
   }
 

@@ -143,10 +143,10 @@ public final class Availability {
   }
 
   /**
-   * Returns the shards that {@code write} tried to change. One that was never sent counts for all.
+   * Returns the shards that {@code write} tried to change. One without any answer counts for all.
    */
   private Set<Integer> findShards(Operation write) {
-    return write.steps().isEmpty()
+    return write.steps().stream().allMatch(step -> step.rows().isEmpty())
         ? Set.copyOf(history.header().shardsBySlot())
         : write.listRows(Step.Type.APPEND).stream()
             .map(row -> history.header().getShard(row.key()))

@@ -15,10 +15,10 @@ import java.util.Queue;
 import java.util.Set;
 
 /**
- * Decides snapshot isolation. Each operation has a snapshot vertex and a commit vertex, and an edge
- * means "is at or before". A history is snapshot isolated exactly when these can be put in one
- * order, so any cycle is a violation: G0, G1c, G-single, G-nonadjacent, a lost update or a long
- * fork. Write skew makes no cycle, because no path leads from a commit back to its own snapshot.
+ * Decides the isolation levels. Each operation has a snapshot vertex, or one for each statement at
+ * READ COMMITTED, and then a commit vertex. An edge means "is at or before", so any cycle is a
+ * violation: G0, G1c or a long fork at every level, and a lost update or read skew with one snapshot.
+ * Write skew makes a cycle only through the edges of locks, which SERIALIZABLE takes for all reads.
  *
  * <p>Edges are linked lists in arrays, because a long run has tens of millions.
  */
@@ -27,44 +27,56 @@ final class DependencyGraph {
   private static final int NONE = -1;
 
   enum Dependency {
-    /** From an operation's snapshot to its own commit. */
-    COMMIT,
+    /** From an operation's snapshot to its next one, or to its commit. */
+    PROGRAM_ORDER,
     WRITE_WRITE,
     WRITE_READ,
     /** From the snapshot of a reader to the commit of the first write that it missed. */
     READ_WRITE,
-    TOKEN;
-
-    boolean startsAtSnapshot() {
-      return this == COMMIT || this == READ_WRITE;
-    }
+    /** From the commit of a reader with a lock to the commit of the first write that it missed. */
+    LOCK,
+    TOKEN
   }
 
   record Edge(int fromOperation, Dependency dependency, int toOperation) {}
 
+  private final int[] firstVertices;
   private final int[] firstEdges;
   private final List<Dependency> dependencies = new ArrayList<>();
   private int[] targets = new int[1024];
   private int[] nextEdges = new int[1024];
 
-  DependencyGraph(int operationCount) {
-    firstEdges = new int[2 * operationCount];
+  DependencyGraph(int[] snapshotCounts) {
+    firstVertices = new int[snapshotCounts.length + 1];
+    for (int index = 0; index < snapshotCounts.length; index++) {
+      firstVertices[index + 1] = firstVertices[index] + snapshotCounts[index] + 1;
+    }
+    firstEdges = new int[firstVertices[snapshotCounts.length]];
     Arrays.fill(firstEdges, NONE);
-    for (int index = 0; index < operationCount; index++) {
-      addEdge(index, Dependency.COMMIT, index);
+    for (int index = 0; index < snapshotCounts.length; index++) {
+      for (int vertex = firstVertices[index]; vertex < getCommit(index); vertex++) {
+        addEdge(vertex, Dependency.PROGRAM_ORDER, vertex + 1);
+      }
     }
   }
 
-  void addEdge(int fromOperation, Dependency dependency, int toOperation) {
+  /** Returns the vertex of the snapshot that the step {@code stepIndex} reads. */
+  int getSnapshot(int operationIndex, int stepIndex) {
+    return Math.min(firstVertices[operationIndex] + stepIndex, getCommit(operationIndex) - 1);
+  }
+
+  int getCommit(int operationIndex) {
+    return firstVertices[operationIndex + 1] - 1;
+  }
+
+  void addEdge(int source, Dependency dependency, int target) {
     int edge = dependencies.size();
     if (edge == targets.length) {
       targets = Arrays.copyOf(targets, 2 * edge);
       nextEdges = Arrays.copyOf(nextEdges, 2 * edge);
     }
-    // Vertex 2n is the snapshot of operation n, and 2n + 1 its commit.
-    int source = 2 * fromOperation + (dependency.startsAtSnapshot() ? 0 : 1);
     dependencies.add(dependency);
-    targets[edge] = 2 * toOperation + (dependency.startsAtSnapshot() ? 1 : 0);
+    targets[edge] = target;
     nextEdges[edge] = firstEdges[source];
     firstEdges[source] = edge;
   }
@@ -92,7 +104,7 @@ final class DependencyGraph {
         int target = targets[edge];
         if (!visited.get(target)) {
           stack.push(target);
-        } else if (isOnStack[target] && !reportedOperations.contains(target / 2)) {
+        } else if (isOnStack[target] && !reportedOperations.contains(findOperation(target))) {
           cycles.add(findShortestCycle(target));
           cycles.getLast().forEach(cycleEdge -> reportedOperations.add(cycleEdge.toOperation()));
         }
@@ -102,6 +114,11 @@ final class DependencyGraph {
       }
     }
     return cycles;
+  }
+
+  private int findOperation(int vertex) {
+    int index = Arrays.binarySearch(firstVertices, vertex);
+    return index >= 0 ? index : -index - 2;
   }
 
   /** Searches breadth-first from {@code start}, which must be on a cycle. */
@@ -122,7 +139,7 @@ final class DependencyGraph {
     int vertex = start;
     do {
       Arrival arrival = requireNonNull(arrivals.get(vertex));
-      cycle.add(new Edge(arrival.source() / 2, arrival.dependency(), vertex / 2));
+      cycle.add(new Edge(findOperation(arrival.source()), arrival.dependency(), findOperation(vertex)));
       vertex = arrival.source();
     } while (vertex != start);
     return cycle.reversed();

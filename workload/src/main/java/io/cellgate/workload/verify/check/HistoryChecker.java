@@ -1,14 +1,11 @@
 package io.cellgate.workload.verify.check;
 
-import io.cellgate.workload.verify.check.DependencyGraph.Dependency;
 import io.cellgate.workload.verify.history.Event;
 import io.cellgate.workload.verify.history.History;
 import io.cellgate.workload.verify.history.Operation;
 import io.cellgate.workload.verify.history.Step;
-import java.util.Collection;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /** Checks a history against every promise. It needs no cluster. */
 public final class HistoryChecker {
@@ -26,14 +23,14 @@ public final class HistoryChecker {
   private final List<Operation> operations;
   private final Violations violations;
   private final VersionOrders orders;
-  private final DependencyGraph graph;
+  private final Failovers failovers;
 
   private HistoryChecker(History history) {
     this.history = history;
     this.operations = history.operations();
     this.violations = new Violations(operations);
     this.orders = new VersionOrders(operations, violations);
-    this.graph = new DependencyGraph(operations.size());
+    this.failovers = new Failovers(history);
   }
 
   public static Verdict checkHistory(History history, Availability.Limits limits) {
@@ -42,20 +39,22 @@ public final class HistoryChecker {
 
   private Verdict runChecks(Availability.Limits limits) {
     ReadChecker readChecker = new ReadChecker(history, orders, violations);
+    Dependencies dependencies = new Dependencies(operations, orders, violations);
     for (int index = 0; index < operations.size(); index++) {
       checkErrors(index);
+      checkReaderConflict(index);
       checkFinalEffect(index);
       checkIsolation(index);
-      addDependencies(index, readChecker.checkReads(index));
+      dependencies.addReads(index, readChecker.checkReads(index));
     }
-    orders.getAllOrders().forEach(this::addWriteDependencies);
-    graph.findCycles().forEach(this::reportCycle);
+    dependencies.reportCycles();
     for (Event.ClusterFailure failure : history.clusterFailures()) {
       violations.addViolation(
           Anomaly.CLUSTER_FAILURE,
           "at %s s, %s".formatted(failure.timeNanos() / 1_000_000_000, failure.description()));
     }
     SchemaChecker.checkRounds(history.schemaRounds(), DOCUMENTED_ERROR_CODES, violations);
+    GuardChecker.checkGuards(history.guardEvents(), DOCUMENTED_ERROR_CODES, violations);
     Availability availability = new Availability(history);
     availability.checkLimits(limits, violations);
     return new Verdict(violations, availability, readChecker.getMaxStalenessNanos());
@@ -69,6 +68,19 @@ public final class HistoryChecker {
           || (operation.kind() == Operation.Kind.LONG_SNAPSHOT && error.isConflict())) {
         violations.addViolation(Anomaly.UNDOCUMENTED_ERROR, "error " + error.code(), index);
       }
+    }
+  }
+
+  private void checkReaderConflict(int index) {
+    Operation operation = operations.get(index);
+    // A transfer of a primary, as after a fault's end, shows only in this error's text.
+    boolean hasConflict =
+        operation.errors().stream()
+            .anyMatch(error ->
+                error.code() == Operation.Failure.CONFLICT
+                    && !error.message().contains("failed or moved"));
+    if (hasConflict && operation.isLockFree() && !failovers.overlapsFault(operation)) {
+      violations.addViolation(Anomaly.READER_CONFLICT, "it only read", index);
     }
   }
 
@@ -107,38 +119,4 @@ public final class HistoryChecker {
     }
   }
 
-  private void addDependencies(int index, Collection<ReadChecker.VersionRead> reads) {
-    for (int source : operations.get(index).tokenSources()) {
-      graph.addEdge(source, Dependency.TOKEN, index);
-    }
-    for (ReadChecker.VersionRead read : reads) {
-      if (read.length() > 0) {
-        graph.addEdge(read.order().getWriter(read.length() - 1), Dependency.WRITE_READ, index);
-      }
-      if (read.length() < read.order().getLength()) {
-        graph.addEdge(index, Dependency.READ_WRITE, read.order().getWriter(read.length()));
-      }
-    }
-  }
-
-  private void addWriteDependencies(VersionOrder order) {
-    for (int i = 1; i < order.getLength(); i++) {
-      if (order.getWriter(i - 1) != order.getWriter(i)) {
-        graph.addEdge(order.getWriter(i - 1), Dependency.WRITE_WRITE, order.getWriter(i));
-      }
-    }
-  }
-
-  private void reportCycle(List<DependencyGraph.Edge> cycle) {
-    violations.addViolation(
-        cycle.stream().anyMatch(edge -> edge.dependency() == Dependency.TOKEN)
-            ? Anomaly.OLDER_THAN_TOKEN
-            : Anomaly.DEPENDENCY_CYCLE,
-        cycle.stream()
-            .filter(edge -> edge.dependency() != Dependency.COMMIT)
-            .map(edge ->
-                "#%s %s #%s".formatted(edge.fromOperation(), edge.dependency(), edge.toOperation()))
-            .collect(Collectors.joining(", ")),
-        cycle.stream().mapToInt(DependencyGraph.Edge::fromOperation).toArray());
-  }
 }

@@ -3,15 +3,16 @@ package io.cellgate.workload.verify.check;
 import io.cellgate.workload.verify.history.History;
 import io.cellgate.workload.verify.history.Operation;
 import io.cellgate.workload.verify.history.Step;
-import java.util.Collection;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Checks each operation's reads by themselves: content, repeatability, atomicity and recency. */
 final class ReadChecker {
   /** A read of the first {@code length} elements of a list, not counting the reader's appends. */
-  record VersionRead(VersionOrder order, int length) {}
+  record VersionRead(VersionOrder order, int length, int stepIndex, boolean isLocked) {}
 
   private final List<Operation> operations;
   private final List<List<Step.Row>> appendsByOperation;
@@ -30,25 +31,34 @@ final class ReadChecker {
   }
 
   /** Returns the versions that the operation read. One that failed later is held to them too. */
-  Collection<VersionRead> checkReads(int index) {
+  List<VersionRead> checkReads(int index) {
+    Operation operation = operations.get(index);
     Map<Long, String> ownElements = new HashMap<>();
-    Map<Long, VersionRead> reads = new HashMap<>();
-    for (Step step : operations.get(index).steps()) {
+    Map<Long, VersionRead> snapshotReads = new HashMap<>();
+    List<VersionRead> allReads = new ArrayList<>();
+    for (int stepIndex = 0; stepIndex < operation.steps().size(); stepIndex++) {
+      Step step = operation.steps().get(stepIndex);
       if (step.type() == Step.Type.APPEND) {
         step.rows().forEach(row -> ownElements.merge(row.key(), row.elements(), String::concat));
-      } else if (step.type() == Step.Type.READ) {
+      } else if (step.type().isRead()) {
         if (step.rows().stream().mapToLong(Step.Row::key).distinct().count() < step.rows().size()) {
           violations.addViolation(Anomaly.INVALID_CONTENT, "a result repeats a row", index);
         }
         for (Step.Row row : step.rows()) {
-          checkRow(index, step, row, ownElements.getOrDefault(row.key(), ""), reads);
+          VersionRead read =
+              checkRow(index, stepIndex, row, ownElements.getOrDefault(row.key(), ""));
+          if (read != null) {
+            allReads.add(read);
+            checkRepeatability(index, row.key(), read, snapshotReads);
+          }
         }
       }
+      if (operation.hasStatementSnapshots() || stepIndex == operation.steps().size() - 1) {
+        checkAtomicity(index, snapshotReads);
+        snapshotReads.clear();
+      }
     }
-    if (reads.size() > 1) {
-      checkAtomicity(index, reads);
-    }
-    return reads.values();
+    return allReads;
   }
 
   /** Returns the age of the oldest acknowledged write that a replica read missed. */
@@ -56,25 +66,26 @@ final class ReadChecker {
     return maxStalenessNanos;
   }
 
-  private void checkRow(
-      int index, Step step, Step.Row row, String ownElements, Map<Long, VersionRead> reads) {
+  /** Returns null if {@code row} is no version of its list. */
+  private @Nullable VersionRead checkRow(int index, int stepIndex, Step.Row row, String ownElements) {
     if (!row.elements().endsWith(ownElements)) {
       violations.addViolation(
           Anomaly.MISSED_OWN_WRITE, "%s does not end with [%s]".formatted(row, ownElements), index);
-      return;
+      return null;
     }
     Step.Row version =
         new Step.Row(
             row.key(), row.elements().substring(0, row.elements().length() - ownElements.length()));
     VersionOrder order = orders.getOrder(row.key());
     if (!order.checkVersion(version, index, violations)) {
-      return;
+      return null;
     }
-    VersionRead read = new VersionRead(order, version.countElements());
-    VersionRead earlierRead = reads.putIfAbsent(row.key(), read);
-    if (earlierRead != null && earlierRead.length() != read.length()) {
-      violations.addViolation(Anomaly.NON_REPEATABLE_READ, "list " + row.key() + " changed", index);
-    }
+    Operation reader = operations.get(index);
+    Step step = reader.steps().get(stepIndex);
+    // READ COMMITTED locks no absent row.
+    boolean isLocked =
+        reader.isLockingRead(step) && !(reader.hasStatementSnapshots() && row.elements().isEmpty());
+    VersionRead read = new VersionRead(order, version.countElements(), stepIndex, isLocked);
     checkRecency(index, step, version, order);
     if (read.length() > 0) {
       int writerIndex = order.getWriter(read.length() - 1);
@@ -86,6 +97,15 @@ final class ReadChecker {
             index,
             writerIndex);
       }
+    }
+    return read;
+  }
+
+  private void checkRepeatability(
+      int index, long key, VersionRead read, Map<Long, VersionRead> snapshotReads) {
+    VersionRead earlierRead = snapshotReads.putIfAbsent(key, read);
+    if (earlierRead != null && earlierRead.length() != read.length()) {
+      violations.addViolation(Anomaly.NON_REPEATABLE_READ, "list " + key + " changed", index);
     }
   }
 
@@ -105,8 +125,9 @@ final class ReadChecker {
     if (!isOnPrimaries && missedNanos < reader.startNanos()) {
       checkRouterWrites(index, version, order);
     }
+    boolean readsCurrentRows = reader.hasStatementSnapshots() || reader.isLockingRead(step);
     long referenceNanos =
-        isOnPrimaries || reader.kind() == Operation.Kind.LONG_SNAPSHOT
+        (isOnPrimaries && !readsCurrentRows) || reader.kind() == Operation.Kind.LONG_SNAPSHOT
             ? reader.startNanos()
             : step.startNanos();
     long stalenessNanos = referenceNanos - missedNanos;
@@ -137,6 +158,9 @@ final class ReadChecker {
   }
 
   private void checkAtomicity(int index, Map<Long, VersionRead> reads) {
+    if (reads.size() < 2) {
+      return;
+    }
     for (VersionRead read : reads.values()) {
       for (int elementIndex = 0; elementIndex < read.length(); elementIndex++) {
         int writerIndex = read.order().getWriter(elementIndex);

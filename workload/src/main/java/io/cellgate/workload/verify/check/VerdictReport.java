@@ -48,6 +48,7 @@ public final class VerdictReport {
     addLine(
         "Completed rounds of schema changes: %s",
         SchemaChecker.countCompletedRounds(history.schemaRounds()));
+    addLine("Guarded writes: %s", GuardChecker.countCommits(history.guardEvents()));
     addLine("Exports: %d", countSuccesses(history, Operation.Kind.EXPORT));
     addLine("Errors by code (0 is no response): %s", errorCounts);
     addLine("Stalest replica read: %.3f s", verdict.maxStalenessNanos() / 1e9);

@@ -2,7 +2,6 @@ package io.cellgate.workload.verify.check;
 
 import io.cellgate.workload.verify.history.Operation;
 import io.cellgate.workload.verify.history.Step;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -42,8 +41,8 @@ final class VersionOrders {
     return ordersByKey.getOrDefault(key, emptyOrder);
   }
 
-  Collection<VersionOrder> getAllOrders() {
-    return ordersByKey.values();
+  Map<Long, VersionOrder> getOrdersByKey() {
+    return ordersByKey;
   }
 
   private void addAppends(List<Step.Row> rows, int writerIndex, boolean mayHaveEffect) {

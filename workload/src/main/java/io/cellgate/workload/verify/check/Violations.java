@@ -49,9 +49,10 @@ public final class Violations {
     String text =
         String.format(
             Locale.ROOT,
-            "#%d %s in site %s, %.3f to %.3f s, %s %s: %s",
+            "#%d %s at %s in site %s, %.3f to %.3f s, %s %s: %s",
             index,
             operation.kind(),
+            operation.isolation(),
             operation.site(),
             operation.startNanos() / 1e9,
             operation.endNanos() / 1e9,

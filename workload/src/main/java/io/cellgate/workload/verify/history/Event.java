@@ -12,10 +12,12 @@ import org.jspecify.annotations.Nullable;
 @JsonSubTypes({
   @JsonSubTypes.Type(value = Operation.class, name = "operation"),
   @JsonSubTypes.Type(value = SchemaRound.class, name = "schema_round"),
+  @JsonSubTypes.Type(value = GuardedWrite.class, name = "guarded_write"),
+  @JsonSubTypes.Type(value = GuardedWrite.FinalEntries.class, name = "final_entries"),
   @JsonSubTypes.Type(value = Event.Fault.class, name = "fault"),
   @JsonSubTypes.Type(value = Event.ClusterFailure.class, name = "cluster_failure")
 })
-public sealed interface Event permits Operation, SchemaRound, Event.Fault, Event.ClusterFailure {
+public sealed interface Event permits Operation, SchemaRound, GuardEvent, Event.Fault, Event.ClusterFailure {
   /**
    * An injected fault, from before its injection until its processes run again.
    *

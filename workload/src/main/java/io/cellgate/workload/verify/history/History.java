@@ -7,6 +7,7 @@ public record History(
     Header header,
     List<Operation> operations,
     List<SchemaRound> schemaRounds,
+    List<GuardEvent> guardEvents,
     List<Event.Fault> faults,
     List<Event.ClusterFailure> clusterFailures) {
   /**

@@ -62,6 +62,10 @@ public final class HistoryFile implements AutoCloseable {
     writeLine(round);
   }
 
+  public void appendGuardEvent(GuardEvent event) {
+    writeLine(event);
+  }
+
   public void appendFault(Event.Fault fault) {
     writeLine(fault);
   }
@@ -87,7 +91,7 @@ public final class HistoryFile implements AutoCloseable {
       History history =
           new History(
               MAPPER.treeToValue(firstLine, FirstLine.class).header(),
-              new ArrayList<>(),
+              new ArrayList<>(), new ArrayList<>(),
               new ArrayList<>(),
               new ArrayList<>(),
               new ArrayList<>());
@@ -96,6 +100,7 @@ public final class HistoryFile implements AutoCloseable {
         switch (events.nextValue()) {
           case Operation operation -> history.operations().add(operation);
           case SchemaRound round -> history.schemaRounds().add(round);
+          case GuardEvent event -> history.guardEvents().add(event);
           case Event.Fault fault -> history.faults().add(fault);
           case Event.ClusterFailure failure -> history.clusterFailures().add(failure);
         }

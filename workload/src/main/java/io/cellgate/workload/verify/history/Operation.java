@@ -1,5 +1,6 @@
 package io.cellgate.workload.verify.history;
 
+import java.sql.SQLException;
 import java.util.List;
 
 /**
@@ -16,6 +17,7 @@ import java.util.List;
  */
 public record Operation(
     Kind kind,
+    IsolationLevel isolation,
     String site,
     String router,
     long startNanos,
@@ -78,6 +80,16 @@ public record Operation(
     public static final int OUTCOME_UNKNOWN = 9004;
     private static final int TABLE_CHANGED = 1412;
 
+    public static Failure fromException(SQLException error) {
+      return new Failure(
+          Math.max(error.getErrorCode(), NO_RESPONSE), String.valueOf(error.getMessage()));
+    }
+
+    /** Returns whether it promises that a commit had no effect. */
+    public boolean isDefinite() {
+      return code != NO_RESPONSE && code != OUTCOME_UNKNOWN;
+    }
+
     /** Returns whether another client of the run caused it, by a write or an index build. */
     public boolean isConflict() {
       return code == CONFLICT || code == TABLE_CHANGED;
@@ -87,6 +99,24 @@ public record Operation(
   /** Returns whether a client was told that this operation's appends are saved. */
   public boolean isAcknowledgedWrite() {
     return outcome == Outcome.SUCCEEDED && !listRows(Step.Type.APPEND).isEmpty();
+  }
+
+  /** Returns whether each statement has its own snapshot. On replicas, no level has that. */
+  public boolean hasStatementSnapshots() {
+    return isolation == IsolationLevel.READ_COMMITTED && kind.isOnPrimaries();
+  }
+
+  /** Returns whether {@code step} reads current rows, and keeps them locked until the commit. */
+  public boolean isLockingRead(Step step) {
+    return step.type() == Step.Type.LOCKING_READ
+        || (isolation == IsolationLevel.SERIALIZABLE && kind == Kind.WRITE_TRANSACTION);
+  }
+
+  /** Returns whether it has only read, at a level and with statements that take no lock. */
+  public boolean isLockFree() {
+    return !steps.isEmpty()
+        && steps.stream().allMatch(step -> step.type() == Step.Type.READ || step.type() == Step.Type.COMMIT)
+        && (isolation != IsolationLevel.SERIALIZABLE || !kind.isOnPrimaries());
   }
 
   public List<Step.Row> listRows(Step.Type type) {

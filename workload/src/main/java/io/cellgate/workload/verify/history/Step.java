@@ -7,12 +7,18 @@ import java.util.Locale;
 /** One statement of an operation. {@code startNanos} is before it was sent. */
 public record Step(Type type, long startNanos, List<Row> rows) {
   public enum Type {
-    /** Has a row for every requested key. An absent row is an empty list. */
+    /** Has a row for every requested key, or none if it failed. An absent row is an empty list. */
     READ,
+    /** A read with {@code FOR UPDATE} or {@code FOR SHARE}. */
+    LOCKING_READ,
     APPEND,
     /** An append that failed, matched no row or was rolled back to a savepoint. */
     UNDONE_APPEND,
-    COMMIT
+    COMMIT;
+
+    public boolean isRead() {
+      return this == READ || this == LOCKING_READ;
+    }
   }
 
   /** The list that was read, or the one element that was appended. */

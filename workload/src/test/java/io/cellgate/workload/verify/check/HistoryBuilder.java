@@ -1,9 +1,11 @@
 package io.cellgate.workload.verify.check;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.workload.verify.history.Event;
 import io.cellgate.workload.verify.history.History;
+import io.cellgate.workload.verify.history.IsolationLevel;
 import io.cellgate.workload.verify.history.Operation;
 import io.cellgate.workload.verify.history.Operation.Kind;
 import io.cellgate.workload.verify.history.Operation.Outcome;
@@ -27,6 +29,7 @@ final class HistoryBuilder {
     private final long startNanos = advanceClock(1);
     private final List<Step> steps = new ArrayList<>();
     private final List<Integer> tokenSources = new ArrayList<>();
+    private IsolationLevel isolation = IsolationLevel.REPEATABLE_READ;
     private String site = "a";
     private String router = "";
     private long maxStalenessMillis = 5000;
@@ -37,6 +40,15 @@ final class HistoryBuilder {
 
     OperationBuilder read(long key, int... elements) {
       return addStep(Step.Type.READ, createRow(key, elements));
+    }
+
+    OperationBuilder lock(long key, int... elements) {
+      return addStep(Step.Type.LOCKING_READ, createRow(key, elements));
+    }
+
+    OperationBuilder withIsolation(IsolationLevel newIsolation) {
+      isolation = newIsolation;
+      return this;
     }
 
     OperationBuilder append(long key, int element) {
@@ -77,6 +89,7 @@ final class HistoryBuilder {
       operations.add(
           new Operation(
               kind,
+              isolation,
               site,
               router,
               startNanos,
@@ -134,8 +147,16 @@ final class HistoryBuilder {
         new History.Header(7, 1_000_000, "test", List.of(0, 1)),
         operations,
         List.of(),
+        new ArrayList<>(),
         faults,
         clusterFailures);
+  }
+
+  /** These histories lack some kinds of operation, so all have a low availability. */
+  void assertAnomalies(Anomaly... expected) {
+    assertThat(check().violations().getCounts().keySet())
+        .filteredOn(anomaly -> anomaly != Anomaly.LOW_AVAILABILITY)
+        .containsExactlyInAnyOrder(expected);
   }
 
   HistoryChecker.Verdict check() {

@@ -9,7 +9,6 @@ import static io.cellgate.workload.verify.check.Anomaly.FRACTURED_READ;
 import static io.cellgate.workload.verify.check.Anomaly.INVALID_CONTENT;
 import static io.cellgate.workload.verify.check.Anomaly.ISOLATED_WRITE;
 import static io.cellgate.workload.verify.check.Anomaly.LOST_WRITE;
-import static io.cellgate.workload.verify.check.Anomaly.LOW_AVAILABILITY;
 import static io.cellgate.workload.verify.check.Anomaly.MISSED_OWN_WRITE;
 import static io.cellgate.workload.verify.check.Anomaly.MISSED_ROUTER_WRITE;
 import static io.cellgate.workload.verify.check.Anomaly.NON_REPEATABLE_READ;
@@ -44,7 +43,7 @@ class HistoryCheckerTest {
     history.advanceClock(6000);
     history.beginRead().read(X).read(Y).commit();
     history.beginFinalRead().read(X, 2).read(Y, 2).commit();
-    assertAnomalies();
+    history.assertAnomalies();
   }
 
   @Test
@@ -52,13 +51,13 @@ class HistoryCheckerTest {
     history.beginWrite().append(X, 1).commit();
     history.beginWrite().append(X, 2).commit();
     history.beginFinalRead().read(X, 2).commit();
-    assertAnomalies(LOST_WRITE);
+    history.assertAnomalies(LOST_WRITE);
   }
 
   @Test
   void failsWithoutFinalRead() {
     history.beginWrite().append(X, 1).commit();
-    assertAnomalies(LOST_WRITE, CLUSTER_FAILURE);
+    history.assertAnomalies(LOST_WRITE, CLUSTER_FAILURE);
   }
 
   @Test
@@ -66,7 +65,7 @@ class HistoryCheckerTest {
     history.beginWrite().append(X, 1).append(Y, 1).finish(Outcome.UNKNOWN, 9004);
     history.beginFinalRead().read(X, 1).commit();
     history.beginFinalRead().read(Y).commit();
-    assertAnomalies(PARTIAL_COMMIT);
+    history.assertAnomalies(PARTIAL_COMMIT);
   }
 
   @Test
@@ -87,7 +86,7 @@ class HistoryCheckerTest {
     history.beginWrite().append(X, 2).commit();
     history.beginRead().read(X, 1, 2).read(Y).finish(Outcome.FAILED, 9001);
     history.beginFinalRead().read(X, 1, 2).read(Y, 1).commit();
-    assertAnomalies(FRACTURED_READ, DEPENDENCY_CYCLE);
+    history.assertAnomalies(FRACTURED_READ, DEPENDENCY_CYCLE);
   }
 
   @Test
@@ -96,7 +95,7 @@ class HistoryCheckerTest {
     history.beginWrite().append(X, 1).commit();
     reader.read(X, 1).commit();
     history.beginFinalRead().read(X, 1).commit();
-    assertAnomalies(NON_REPEATABLE_READ);
+    history.assertAnomalies(NON_REPEATABLE_READ, DEPENDENCY_CYCLE);
   }
 
   @Test
@@ -104,9 +103,9 @@ class HistoryCheckerTest {
     int write = history.beginWrite().append(X, 1).commit();
     history.beginRead().read(X).commit();
     history.beginFinalRead().read(X, 1).commit();
-    assertAnomalies();
+    history.assertAnomalies();
     history.beginRead().withTokenOf(write).read(X).commit();
-    assertAnomalies(OLDER_THAN_TOKEN);
+    history.assertAnomalies(OLDER_THAN_TOKEN);
   }
 
   @Test
@@ -116,7 +115,7 @@ class HistoryCheckerTest {
     int second = history.beginRead().withTokenOf(first).read(Y).commit();
     history.beginRead().withTokenOf(second).read(X).commit();
     history.beginFinalRead().read(X, 1).commit();
-    assertAnomalies(OLDER_THAN_TOKEN);
+    history.assertAnomalies(OLDER_THAN_TOKEN);
   }
 
   @Test
@@ -129,7 +128,7 @@ class HistoryCheckerTest {
     OperationBuilder transaction = history.beginRead().read(Y);
     history.advanceClock(100);
     snapshot.read(X).commit();
-    assertAnomalies();
+    history.assertAnomalies();
     transaction.read(X).commit();
     history.begin(Kind.LONG_SNAPSHOT).read(X).commit();
     assertThat(history.check().violations().getCounts())
@@ -144,7 +143,7 @@ class HistoryCheckerTest {
     history.advanceClock(600);
     history.beginRead().withMaxStaleness(500).read(X).commit();
     history.beginFinalRead().read(X, 1, 2).commit();
-    assertAnomalies(STALE_REPLICA_READ);
+    history.assertAnomalies(STALE_REPLICA_READ);
   }
 
   @Test
@@ -153,9 +152,9 @@ class HistoryCheckerTest {
     history.beginWrite().append(X, 1).commit();
     concurrentReader.read(X).commit();
     history.beginFinalRead().read(X, 1).commit();
-    assertAnomalies();
+    history.assertAnomalies();
     history.begin(Kind.STRONG_READ).read(X).commit();
-    assertAnomalies(STALE_STRONG_READ);
+    history.assertAnomalies(STALE_STRONG_READ);
   }
 
   @Test
@@ -166,9 +165,9 @@ class HistoryCheckerTest {
     history.advanceClock(3500);
     history.beginRead().withRouter("second").read(X).commit();
     history.beginFinalRead().read(X, 1).commit();
-    assertAnomalies();
+    history.assertAnomalies();
     history.beginRead().withRouter("first").read(X).commit();
-    assertAnomalies(MISSED_ROUTER_WRITE);
+    history.assertAnomalies(MISSED_ROUTER_WRITE);
   }
 
   @Test
@@ -177,9 +176,9 @@ class HistoryCheckerTest {
     history.beginWrite().append(X, 1).commit();
     concurrentReader.read(X).commit();
     history.beginFinalRead().read(X, 1).commit();
-    assertAnomalies();
+    history.assertAnomalies();
     history.begin(Kind.PRIMARY_READ).read(X).commit();
-    assertAnomalies(STALE_PRIMARY_READ);
+    history.assertAnomalies(STALE_PRIMARY_READ);
   }
 
   @Test
@@ -188,14 +187,14 @@ class HistoryCheckerTest {
     history.beginWrite().append(X, 2).commit();
     history.beginRead().read(X, 1).commit();
     history.beginFinalRead().read(X, 2).commit();
-    assertAnomalies(DIVERGENT_READ);
+    history.assertAnomalies(DIVERGENT_READ);
   }
 
   @Test
   void findsEffectOfADefiniteError() {
     history.beginWrite().append(X, 1).finish(Outcome.FAILED, 9003);
     history.beginFinalRead().read(X, 1).commit();
-    assertAnomalies(ABORTED_WRITE);
+    history.assertAnomalies(ABORTED_WRITE);
   }
 
   @Test
@@ -213,14 +212,14 @@ class HistoryCheckerTest {
     history.beginRead().read(X, 1).commit();
     writer.commit();
     history.beginFinalRead().read(X, 1).commit();
-    assertAnomalies(DIRTY_READ);
+    history.assertAnomalies(DIRTY_READ);
   }
 
   @Test
   void findsMissedOwnWrite() {
     history.beginWrite().append(X, 1).read(X, 1).append(X, 2).read(X, 1).commit();
     history.beginFinalRead().read(X, 1, 2).commit();
-    assertAnomalies(MISSED_OWN_WRITE);
+    history.assertAnomalies(MISSED_OWN_WRITE);
   }
 
   @Test
@@ -238,7 +237,7 @@ class HistoryCheckerTest {
     history.beginWrite().append(X, 2).append(Y, 2).commit();
     first.commit();
     history.beginFinalRead().read(X, 1, 2).read(Y, 2, 1).commit();
-    assertAnomalies(DEPENDENCY_CYCLE);
+    history.assertAnomalies(DEPENDENCY_CYCLE);
   }
 
   @Test
@@ -246,7 +245,7 @@ class HistoryCheckerTest {
     history.beginWrite().append(X, 1).append(X, 2).commit();
     history.beginRead().read(X, 1).commit();
     history.beginFinalRead().read(X, 1, 2).commit();
-    assertAnomalies(DEPENDENCY_CYCLE);
+    history.assertAnomalies(DEPENDENCY_CYCLE);
   }
 
   @Test
@@ -255,7 +254,7 @@ class HistoryCheckerTest {
     history.beginWrite().append(Y, 1).read(X, 1).commit();
     first.commit();
     history.beginFinalRead().read(X, 1).read(Y, 1).commit();
-    assertAnomalies(DEPENDENCY_CYCLE, DIRTY_READ);
+    history.assertAnomalies(DEPENDENCY_CYCLE, DIRTY_READ);
   }
 
   @Test
@@ -264,7 +263,7 @@ class HistoryCheckerTest {
     history.beginWrite().read(X).append(X, 1).commit();
     second.append(X, 2).commit();
     history.beginFinalRead().read(X, 1, 2).commit();
-    assertAnomalies(DEPENDENCY_CYCLE);
+    history.assertAnomalies(DEPENDENCY_CYCLE);
     assertThat(history.check().violations().getExamples(DEPENDENCY_CYCLE).getFirst())
         .contains("#1 READ_WRITE #0", "#0 WRITE_WRITE #1");
   }
@@ -275,9 +274,9 @@ class HistoryCheckerTest {
     history.beginWrite().append(Y, 1).commit();
     history.beginRead().read(X, 1).read(Y).commit();
     history.beginFinalRead().read(X, 1).read(Y, 1).commit();
-    assertAnomalies();
+    history.assertAnomalies();
     history.beginRead().read(X).read(Y, 1).commit();
-    assertAnomalies(DEPENDENCY_CYCLE);
+    history.assertAnomalies(DEPENDENCY_CYCLE);
   }
 
   @Test
@@ -286,7 +285,7 @@ class HistoryCheckerTest {
     history.beginWrite().read(X).read(Y).append(Y, 1).commit();
     first.append(X, 1).commit();
     history.beginFinalRead().read(X, 1).read(Y, 1).commit();
-    assertAnomalies();
+    history.assertAnomalies();
   }
 
   @Test
@@ -297,28 +296,22 @@ class HistoryCheckerTest {
       previous = history.beginRead().withTokenOf(previous).commit();
     }
     history.beginRead().withMaxStaleness(Integer.MAX_VALUE).withTokenOf(previous).read(X).commit();
-    assertAnomalies(OLDER_THAN_TOKEN);
+    history.assertAnomalies(OLDER_THAN_TOKEN);
   }
 
   @Test
   void findsUndocumentedErrorAndProcessExit() {
     history.beginRead().finish(Outcome.FAILED, 1105);
     history.addClusterFailure();
-    assertAnomalies(UNDOCUMENTED_ERROR, CLUSTER_FAILURE);
+    history.assertAnomalies(UNDOCUMENTED_ERROR, CLUSTER_FAILURE);
   }
 
   @Test
   void permitsASchemaConflictExceptInALongSnapshot() {
     history.beginRead().finish(Outcome.FAILED, 1412);
-    assertAnomalies();
+    history.assertAnomalies();
     history.begin(Kind.LONG_SNAPSHOT).finish(Outcome.FAILED, 1412);
-    assertAnomalies(UNDOCUMENTED_ERROR);
+    history.assertAnomalies(UNDOCUMENTED_ERROR);
   }
 
-  /** These histories lack some kinds of operation, so all have a low availability. */
-  private void assertAnomalies(Anomaly... expected) {
-    assertThat(history.check().violations().getCounts().keySet())
-        .filteredOn(anomaly -> anomaly != LOW_AVAILABILITY)
-        .containsExactlyInAnyOrder(expected);
-  }
 }

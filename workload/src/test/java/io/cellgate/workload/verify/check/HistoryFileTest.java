@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cellgate.workload.verify.history.Event;
+import io.cellgate.workload.verify.history.GuardedWrite;
+import io.cellgate.workload.verify.history.GuardedWrite.Guard;
 import io.cellgate.workload.verify.history.History;
 import io.cellgate.workload.verify.history.HistoryFile;
 import io.cellgate.workload.verify.history.Operation;
@@ -30,9 +32,12 @@ class HistoryFileTest {
     builder.addFault(4, List.of(), null);
     builder.addClusterFailure();
     History history = builder.build();
+    history.guardEvents().add(new GuardedWrite.FinalEntries(List.of(3L)));
+    history.guardEvents().add(GuardCheckerTest.createWrite(Guard.NOWAIT, 3, 0, Operation.Outcome.UNKNOWN));
     Path file = directory.resolve("history.jsonl.gz");
     try (HistoryFile output = new HistoryFile(file, history.header())) {
       history.operations().forEach(output::appendOperation);
+      history.guardEvents().forEach(output::appendGuardEvent);
       history.faults().forEach(output::appendFault);
       history.clusterFailures().forEach(output::appendClusterFailure);
     }

@@ -1,0 +1,4 @@
+package io.cellgate.workload.verify.history;
+
+/** What the clients of the guards record. */
+public sealed interface GuardEvent extends Event permits GuardedWrite, GuardedWrite.FinalEntries {}
