@@ -81,6 +81,10 @@ public final class SeedRun {
 
   private void runProfile() {
     simulation.start();
+    if (random.nextInt(3) == 0) {
+      scheduler.trace("sessions run as SQL");
+      simulation.useSql();
+    }
     if (random.nextInt(10) == 0) {
       runSiteLoss();
     } else {

@@ -1,5 +1,8 @@
 package io.cellgate.simulation;
 
+import io.cellgate.core.runtime.Callback;
+import io.cellgate.simulation.workload.SqlTable;
+import java.util.concurrent.atomic.AtomicReference;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.simulation.check.HistoryInvariant;
@@ -56,6 +59,17 @@ public final class Simulation {
   public void start() {
     cluster.getMembers().forEach(Member::start);
     waitUntilIdle();
+  }
+
+  /** Creates a table, and makes all sessions run as SQL on it. Call it before the first session. */
+  public void useSql() {
+    SqlTable table = new SqlTable(getShardCount());
+    AtomicReference<@Nullable String> problem = new AtomicReference<>("CREATE TABLE has no answer");
+    table.createTable(
+        cluster.getGateways().getFirst(),
+        Callback.of(_ -> problem.set(null), error -> problem.set(error.getMessage())));
+    waitUntilSolved(problem::get);
+    history.useSql(table);
   }
 
   public Workload startWorkload(int sessionsPerSecond) {

@@ -1,5 +1,6 @@
 package io.cellgate.simulation.check;
 
+import io.cellgate.core.shard.IsolationLevel;
 import io.cellgate.simulation.runtime.InvariantViolation;
 import java.util.List;
 
@@ -19,13 +20,20 @@ public interface HistoryInvariant {
             new BoundedStaleness(),
             new PrimaryReadRecency(),
             new StrongReadRecency(),
-            new SnapshotIsolation(),
+            new IsolationInvariant(IsolationLevel.READ_COMMITTED),
+            new IsolationInvariant(IsolationLevel.REPEATABLE_READ),
+            new IsolationInvariant(IsolationLevel.SERIALIZABLE),
+            new LocksLastUntilCommit(),
             new ConsistentCut(),
             new RouterWriteRecency())
         .forEach(invariant -> invariant.check(order));
   }
 
+  default String getName() {
+    return getClass().getSimpleName();
+  }
+
   default InvariantViolation createViolation(String detail) {
-    return new InvariantViolation(getClass().getSimpleName(), detail);
+    return new InvariantViolation(getName(), detail);
   }
 }

@@ -1,5 +1,10 @@
 package io.cellgate.simulation.check;
 
+import io.cellgate.core.shard.IsolationLevel;
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
 import io.cellgate.simulation.workload.Observation;
 import io.cellgate.simulation.workload.Operation;
 import io.cellgate.simulation.workload.SessionRecord;
@@ -44,17 +49,15 @@ final class OrderGraph {
   private final List<Point> commits = new ArrayList<>();
   private final List<Point> sorted = new ArrayList<>();
 
-  OrderGraph(VersionOrder order) {
-    for (SessionRecord session : order.getSessions()) {
-      snapshots.add(new Point(session, false));
-      commits.add(new Point(session, true));
-    }
+  /** Holds each session to its own level, but at most to {@code maxLevel}. */
+  OrderGraph(VersionOrder order, IsolationLevel maxLevel) {
+    order.getSessions().forEach(session -> commits.add(new Point(session, true)));
     for (int[] writeIds : order.getFinalRows().values()) {
       for (int version = 1; version < writeIds.length; version++) {
         getCommit(writeIds[version - 1]).addSuccessor(getCommit(writeIds[version]));
       }
     }
-    order.getSessions().forEach(session -> addReads(order, session));
+    order.getSessions().forEach(session -> addSession(order, session, maxLevel));
     sortPoints();
   }
 
@@ -75,14 +78,18 @@ final class OrderGraph {
     return point == null ? List.of() : path.subList(path.indexOf(point), path.size()).reversed();
   }
 
-  private void addReads(VersionOrder order, SessionRecord session) {
-    Point snapshot = snapshots.get(session.getId());
+  private void addSession(VersionOrder order, SessionRecord session, IsolationLevel maxLevel) {
+    IsolationLevel level = Collections.min(List.of(session.getPlan().isolation(), maxLevel));
+    Map<Integer, Point> statementSnapshots = new TreeMap<>();
+    IntFunction<Point> getSnapshot =
+        statementIndex ->
+            statementSnapshots.computeIfAbsent(
+                level == IsolationLevel.READ_COMMITTED ? statementIndex : 0,
+                _ -> new Point(session, false));
     Point commit = commits.get(session.getId());
     boolean wrote = order.hasEffect(session);
-    if (wrote) {
-      snapshot.addSuccessor(commit);
-    }
-    for (Observation read : order.getSnapshotReads(session)) {
+    for (Observation read : session.getObservations()) {
+      Point snapshot = getSnapshot.apply(read.statementIndex());
       int[] finalWrites = order.getFinalWrites(read.row());
       int version = read.writeIds().length;
       if (version > 0) {
@@ -90,10 +97,35 @@ final class OrderGraph {
       }
       if (version < finalWrites.length) {
         // A lock or a guard keeps the row unchanged until the commit, not just in the snapshot.
-        boolean held = read.isLocking() || (read.kind() == Operation.Kind.GUARD && version > 0);
+        boolean held = read.holdsLock(level) || (read.kind() == Operation.Kind.GUARD && version > 0);
         (wrote && held ? commit : snapshot).addSuccessor(getCommit(finalWrites[version]));
       }
     }
+    if (session.getOutcome() == SessionRecord.Outcome.COMMITTED) {
+      addOverwrittenVersions(order, session, getSnapshot);
+    }
+    List<Point> points = new ArrayList<>(statementSnapshots.values());
+    snapshots.addAll(points);
+    if (wrote) {
+      points.add(commit);
+    }
+    for (int index = 1; index < points.size(); index++) {
+      points.get(index - 1).addSuccessor(points.get(index));
+    }
+  }
+
+  /** A write has read the version that it replaces, even if it did not return it. */
+  private void addOverwrittenVersions(
+      VersionOrder order, SessionRecord session, IntFunction<Point> getSnapshot) {
+    session
+        .getWrites()
+        .forEach((writeId, row) -> {
+          int version = order.findVersion(writeId);
+          Point previous = version > 0 ? getCommit(order.getFinalWrites(row)[version - 1]) : null;
+          if (previous != null && !previous.session.equals(session)) {
+            previous.addSuccessor(getSnapshot.apply(session.getStatementIndex(writeId)));
+          }
+        });
   }
 
   private Point getCommit(int writeId) {

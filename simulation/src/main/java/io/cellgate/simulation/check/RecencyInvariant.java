@@ -7,6 +7,11 @@ import io.cellgate.simulation.workload.SessionRecord;
 abstract class RecencyInvariant implements HistoryInvariant {
   abstract boolean mustSee(SessionRecord reader, SessionRecord writer);
 
+  /** Returns the time before which a write must have been acknowledged for {@code read} to have it. */
+  long getStartTime(SessionRecord reader, Observation read) {
+    return reader.getStartTime();
+  }
+
   @Override
   public final void check(VersionOrder order) {
     for (SessionRecord session : order.getSessions()) {
@@ -16,7 +21,7 @@ abstract class RecencyInvariant implements HistoryInvariant {
                 session,
                 read,
                 missed ->
-                    missed.isAcknowledgedBefore(session.getStartTime())
+                    missed.isAcknowledgedBefore(getStartTime(session, read))
                         && mustSee(session, missed));
         if (writer != null) {
           throw createViolation("%s: %s misses %s".formatted(session, read, writer));

@@ -64,16 +64,8 @@ public final class VersionOrder {
     return effectiveSessionIds.get(session.getId());
   }
 
-  /**
-   * Returns the reads of {@code session} that must fit one snapshot. Locks can be lost in a
-   * failover, which only the commit detects, so locking reads count only if it committed.
-   */
-  List<Observation> getSnapshotReads(SessionRecord session) {
-    boolean committed =
-        session.getOutcome() == SessionRecord.Outcome.COMMITTED || hasEffect(session);
-    return committed
-        ? session.getObservations()
-        : session.getObservations().stream().filter(read -> !read.isLocking()).toList();
+  boolean isCommitted(SessionRecord session) {
+    return session.getOutcome() == SessionRecord.Outcome.COMMITTED || hasEffect(session);
   }
 
   /** Returns a session other than {@code reader} whose write the read missed and that matches. */

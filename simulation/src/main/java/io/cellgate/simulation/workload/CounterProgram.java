@@ -1,5 +1,6 @@
 package io.cellgate.simulation.workload;
 
+import io.cellgate.sql.program.ProgramDecoder;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.Cursor;
@@ -37,7 +38,12 @@ public final class CounterProgram implements ShardProgram {
 
   /** Decodes every program of the simulation. */
   public static ShardProgram decodeProgram(byte[] program) {
-    return Arrays.equals(program, ENCODED_PROGRAM) ? new CounterProgram() : new ListProgram();
+    if (Arrays.equals(program, ListProgram.ENCODED_PROGRAM)) {
+      return new ListProgram();
+    }
+    return Arrays.equals(program, ENCODED_PROGRAM)
+        ? new CounterProgram()
+        : new ProgramDecoder().decode(program);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.cellgate.simulation.workload;
 
+import org.jspecify.annotations.Nullable;
 import io.cellgate.simulation.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,11 +12,21 @@ public final class History {
   private final Consumer<SessionRecord> onFinished;
   private final List<SessionRecord> sessions = new ArrayList<>();
   private final List<SessionRun> runs = new ArrayList<>();
+  private @Nullable SqlTable table;
 
   /** Creates a history that passes each session to {@code onFinished} at the moment it ends. */
   public History(Scheduler scheduler, Consumer<SessionRecord> onFinished) {
     this.scheduler = scheduler;
     this.onFinished = onFinished;
+  }
+
+  /** Makes all sessions run as SQL on {@code newTable}. Call it before the first one starts. */
+  public void useSql(SqlTable newTable) {
+    table = newTable;
+  }
+
+  boolean isUsingSql() {
+    return table != null;
   }
 
   public List<SessionRecord> getSessions() {
@@ -44,6 +55,7 @@ public final class History {
         new SessionRun(
             record,
             gateway,
+            table,
             scheduler,
             () -> {
               if (scheduler.isTracing()) {

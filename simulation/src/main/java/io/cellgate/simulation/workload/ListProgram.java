@@ -1,5 +1,6 @@
 package io.cellgate.simulation.workload;
 
+import io.cellgate.core.shard.Locking;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.error.ClusterError;
@@ -25,7 +26,7 @@ public final class ListProgram implements ShardProgram {
   /** The error of {@link Operation.Kind#FAIL}. */
   static final ErrorCode REQUESTED_ERROR = ClusterError.UNSUPPORTED;
 
-  private static final byte[] ENCODED_PROGRAM = {1};
+  static final byte[] ENCODED_PROGRAM = {1};
   private static final byte[] NO_KEY = {};
 
   /** Operation {@code i} writes the id {@code firstWriteId + i}. */
@@ -89,11 +90,18 @@ public final class ListProgram implements ShardProgram {
     byte[] run(Operation operation, int firstWriteId, byte[] lastKey) {
       int key = operation.key();
       switch (operation.kind()) {
-        case SCAN, SCAN_DESCENDING -> {
+        case SCAN, SCAN_DESCENDING, SCAN_FOR_SHARE, SCAN_FOR_UPDATE, SCAN_SKIP_LOCKED, SCAN_NOWAIT -> {
           return scanRows(operation, lastKey);
         }
         case GET -> readRow(key, view::get);
         case LOCK -> readRow(key, view::getForUpdate);
+        case SHARE -> readRow(key, storedKey -> readWithLock(storedKey, Locking.SHARED));
+        case UPDATE -> {
+          byte[] value = readRow(key, storedKey -> readWithLock(storedKey, Locking.EXCLUSIVE));
+          if (value != null) {
+            appendWriteId(key, value, firstWriteId);
+          }
+        }
         case APPEND -> appendWriteId(key, readRow(key, view::getForUpdate), firstWriteId);
         case GET_AND_APPEND -> appendWriteId(key, readRow(key, view::get), firstWriteId);
         case GUARD -> checkGuard(key);
@@ -112,8 +120,15 @@ public final class ListProgram implements ShardProgram {
               : descending
                   ? new KeyRange(start, lastKey)
                   : new KeyRange(KeyRange.getSuccessor(lastKey), end);
-      try (Cursor cursor = view.scan(range, descending)) {
+      Locking locking = operation.kind().findLocking();
+      try (Cursor cursor =
+          locking == null
+              ? view.scan(range, descending)
+              : view.getLockingReader().scan(range, descending, locking)) {
         while (cursor.advance()) {
+          if (locking != null && !view.getLockingReader().lockRow(cursor.getKey(), locking)) {
+            continue;
+          }
           writeRow(cursor.getKey(), cursor.getValue());
           if (remainingRowCount <= 0) {
             return cursor.getKey();
@@ -121,6 +136,11 @@ public final class ListProgram implements ShardProgram {
         }
       }
       return NO_KEY;
+    }
+
+    private byte @Nullable [] readWithLock(byte[] storedKey, Locking locking) {
+      byte[] value = view.getLockingReader().get(storedKey, locking);
+      return value != null && view.getLockingReader().lockRow(storedKey, locking) ? value : null;
     }
 
     private byte @Nullable [] readRow(int key, Function<byte[], byte @Nullable []> read) {

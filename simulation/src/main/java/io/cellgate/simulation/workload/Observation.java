@@ -1,5 +1,6 @@
 package io.cellgate.simulation.workload;
 
+import io.cellgate.core.shard.IsolationLevel;
 import io.cellgate.simulation.runtime.Scheduler;
 
 /**
@@ -8,9 +9,15 @@ import io.cellgate.simulation.runtime.Scheduler;
  * @param writeIds oldest first
  * @param startTime when the client sent the statement
  */
-public record Observation(Row row, int[] writeIds, Operation.Kind kind, long startTime) {
-  public boolean isLocking() {
-    return kind == Operation.Kind.LOCK || kind == Operation.Kind.APPEND;
+public record Observation(
+    Row row, int[] writeIds, Operation.Kind kind, int statementIndex, long startTime) {
+  /** Returns whether a transaction at {@code level} keeps the row unchanged until its commit. */
+  public boolean holdsLock(IsolationLevel level) {
+    return switch (level) {
+      case READ_COMMITTED -> kind.isLocking() && writeIds.length > 0;
+      case REPEATABLE_READ -> kind.isLocking();
+      case SERIALIZABLE -> true;
+    };
   }
 
   @Override

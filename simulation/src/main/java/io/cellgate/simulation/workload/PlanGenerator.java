@@ -1,5 +1,6 @@
 package io.cellgate.simulation.workload;
 
+import io.cellgate.core.shard.IsolationLevel;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -26,12 +27,19 @@ public final class PlanGenerator {
   private final int shardCount;
   private final int rowsPerShard;
 
+  /** SQL has no statement that fails on request or sets a guard, and commits only a sole one. */
+  private final boolean usesSql;
+
   /** With the default timeout of 50 s, a deadlock that is not detected fails the liveness check. */
   private final boolean usesLongLockTimeout;
 
   private final List<Supplier<SessionPlan>> shapes = new ArrayList<>();
 
-  public PlanGenerator(SplittableRandom random, int shardCount) {
+  /** The level of the plan that is being drawn. */
+  private IsolationLevel isolation = IsolationLevel.REPEATABLE_READ;
+
+  public PlanGenerator(SplittableRandom random, int shardCount, boolean usesSql) {
+    this.usesSql = usesSql;
     this.random = random;
     this.shardCount = shardCount;
     this.rowsPerShard = 2 << random.nextInt(4);
@@ -45,7 +53,8 @@ public final class PlanGenerator {
             this::drawDirectWrite,
             this::drawInteractiveTransaction,
             this::drawLockOnlyParticipant,
-            this::drawGuardedWrite,
+            this::drawLockedDecision,
+            usesSql ? this::drawLockedDecision : this::drawGuardedWrite,
             this::drawReplicaRead,
             this::drawHotReads,
             this::drawHotReads,
@@ -60,6 +69,7 @@ public final class PlanGenerator {
   }
 
   SessionPlan drawPlan() {
+    isolation = IsolationLevel.values()[random.nextInt(IsolationLevel.values().length)];
     return shapes.get(random.nextInt(shapes.size())).get();
   }
 
@@ -81,9 +91,9 @@ public final class PlanGenerator {
   }
 
   private SessionPlan drawDirectWrite() {
-    Kind kind = random.nextBoolean() ? Kind.APPEND : Kind.GET_AND_APPEND;
+    Kind kind = random.nextBoolean() ? Kind.APPEND : getReadModifyWrite();
     Statement statement = Statement.create(kind, drawRows(random.nextInt(2, 5)));
-    switch (random.nextInt(8)) {
+    switch (random.nextInt(usesSql ? 2 : 0, 8)) {
       case 0 -> addOperation(statement, new Operation(Kind.FAIL, 0, 0));
       case 1 -> addGuards(statement);
       case 2 -> {
@@ -98,13 +108,13 @@ public final class PlanGenerator {
     Statement[] statements = new Statement[random.nextInt(1, 5)];
     for (int index = 0; index < statements.length; index++) {
       Statement statement =
-          switch (random.nextInt(6)) {
+          switch (random.nextInt(7)) {
             case 0, 1 -> drawRead();
-            case 2 -> Statement.create(Kind.LOCK, drawRows(1));
-            case 3 -> Statement.create(Kind.GET_AND_APPEND, drawRows(random.nextInt(1, 3)));
+            case 2, 3 -> drawLockingRead();
+            case 4 -> Statement.create(getReadModifyWrite(), drawRows(random.nextInt(1, 3)));
             default -> Statement.create(Kind.APPEND, drawRows(random.nextInt(1, 4)));
           };
-      if (random.nextInt(8) == 0) {
+      if (!usesSql && random.nextInt(8) == 0) {
         addOperation(statement, new Operation(Kind.FAIL, 0, 0));
       }
       statement = statement.withPageSize(drawPageSize()).withDelay(drawDelay());
@@ -117,8 +127,43 @@ public final class PlanGenerator {
   private SessionPlan drawLockOnlyParticipant() {
     return createTransaction(
         Mode.COMMIT,
-        Statement.create(Kind.LOCK, drawRows(1)),
+        drawLockingRead(),
         Statement.create(Kind.APPEND, drawRows(1)).withDelay(drawDelay()));
+  }
+
+  /** Locks, reads what the previous holders wrote, and then writes or commits without a write. */
+  private SessionPlan drawLockedDecision() {
+    List<Statement> statements = new ArrayList<>();
+    statements.add(random.nextInt(4) == 0 ? drawUpdate() : drawLockingRead());
+    statements.add(drawRead().withDelay(drawDelay()));
+    switch (random.nextInt(3)) {
+      case 0 -> statements.add(drawUpdate());
+      case 1 -> statements.add(Statement.create(Kind.APPEND, drawRows(1)));
+      default -> {}
+    }
+    return createTransaction(Mode.COMMIT, statements.toArray(Statement[]::new));
+  }
+
+  /** Its client learns which rows it wrote from its result, so it is never the one that commits. */
+  private Statement drawUpdate() {
+    Row[] rows = Arrays.stream(drawRows(random.nextInt(1, 5))).distinct().toArray(Row[]::new);
+    return Statement.create(Kind.UPDATE, rows).withPageSize(drawPageSize());
+  }
+
+  private Statement drawLockingRead() {
+    return switch (random.nextInt(8)) {
+      case 0, 1 -> Statement.create(Kind.LOCK, drawRows(random.nextInt(1, 3)));
+      case 2, 3 -> Statement.create(Kind.SHARE, drawRows(random.nextInt(1, 3)));
+      case 4 -> drawScan(() -> Kind.SCAN_FOR_SHARE);
+      case 5 -> drawScan(() -> Kind.SCAN_FOR_UPDATE);
+      case 6 -> drawScan(() -> Kind.SCAN_SKIP_LOCKED);
+      default -> drawScan(() -> Kind.SCAN_NOWAIT);
+    };
+  }
+
+  /** READ COMMITTED may lose the update of a row that it read without a lock. */
+  private Kind getReadModifyWrite() {
+    return isolation == IsolationLevel.READ_COMMITTED ? Kind.APPEND : Kind.GET_AND_APPEND;
   }
 
   /** Writes under a guard on each shard, or changes the guarded row on all shards, as DDL does. */
@@ -184,7 +229,10 @@ public final class PlanGenerator {
 
   private SessionPlan createTransaction(Mode mode, Statement... statements) {
     long timeoutMillis = usesLongLockTimeout ? 50_000 : 100L << random.nextInt(7);
-    return SessionPlan.create(mode, statements).withLimit(MILLISECONDS.toNanos(timeoutMillis));
+    boolean needsCommit = usesSql && statements.length > 1 && mode != Mode.ROLLBACK;
+    return SessionPlan.create(needsCommit ? Mode.COMMIT : mode, statements)
+        .withLimit(MILLISECONDS.toNanos(timeoutMillis))
+        .withIsolation(isolation);
   }
 
   private Statement[] drawReads() {
@@ -197,10 +245,14 @@ public final class PlanGenerator {
     if (random.nextInt(3) == 0) {
       return Statement.create(Kind.GET, drawRows(random.nextInt(1, 4)));
     }
+    return drawScan(() -> random.nextBoolean() ? Kind.SCAN : Kind.SCAN_DESCENDING);
+  }
+
+  private Statement drawScan(Supplier<Kind> drawKind) {
     Map<Integer, List<Operation>> operations = new TreeMap<>();
     for (int count = random.nextInt(1, MAX_SHARDS_PER_SCAN); count > 0; count--) {
       int key = random.nextInt(3) == 0 ? random.nextInt(rowsPerShard) : 0;
-      Kind kind = random.nextBoolean() ? Kind.SCAN : Kind.SCAN_DESCENDING;
+      Kind kind = drawKind.get();
       int endKey = random.nextBoolean() ? rowsPerShard : random.nextInt(key, rowsPerShard) + 1;
       operations.put(
           drawSkewed(shardCount), new ArrayList<>(List.of(new Operation(kind, key, endKey))));

@@ -1,5 +1,6 @@
 package io.cellgate.simulation.workload;
 
+import io.cellgate.core.shard.IsolationLevel;
 import io.cellgate.core.shard.Cluster;
 import java.util.List;
 
@@ -8,8 +9,9 @@ import java.util.List;
  *
  * @param token the position that the session must not read below, or 0
  * @param limitNanos the maximum staleness of a replica session, or a transaction's lock timeout
+ * @param isolation REPEATABLE READ for a replica session
  */
-public record SessionPlan(Mode mode, List<Statement> statements, long token, long limitNanos) {
+public record SessionPlan(Mode mode, List<Statement> statements, long token, long limitNanos, IsolationLevel isolation) {
   /** How the session starts and ends. */
   public enum Mode {
     CUT,
@@ -31,14 +33,18 @@ public record SessionPlan(Mode mode, List<Statement> statements, long token, lon
 
   /** Returns a plan with no token and the default limit. */
   public static SessionPlan create(Mode mode, Statement... statements) {
-    return new SessionPlan(mode, List.of(statements), 0, Cluster.MAX_STALENESS_NANOS);
+    return new SessionPlan(mode, List.of(statements), 0, Cluster.MAX_STALENESS_NANOS, IsolationLevel.REPEATABLE_READ);
   }
 
   public SessionPlan withToken(long newToken) {
-    return new SessionPlan(mode, statements, newToken, limitNanos);
+    return new SessionPlan(mode, statements, newToken, limitNanos, isolation);
   }
 
   public SessionPlan withLimit(long newLimitNanos) {
-    return new SessionPlan(mode, statements, token, newLimitNanos);
+    return new SessionPlan(mode, statements, token, newLimitNanos, isolation);
+  }
+
+  public SessionPlan withIsolation(IsolationLevel newIsolation) {
+    return new SessionPlan(mode, statements, token, limitNanos, newIsolation);
   }
 }

@@ -1,5 +1,6 @@
 package io.cellgate.simulation.workload;
 
+import static java.util.Objects.requireNonNull;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.simulation.runtime.Scheduler;
 import java.util.ArrayList;
@@ -30,9 +31,12 @@ public final class SessionRecord {
   /** The writes that a commit would make, by write id. */
   final NavigableMap<Integer, Row> writes = new TreeMap<>();
 
+  final NavigableMap<Integer, Integer> statementsByFirstWriteId = new TreeMap<>();
+
   Outcome outcome = Outcome.NOT_COMMITTED;
   @Nullable DatabaseException error;
   long position;
+  long commitTime = -1;
   long endTime = -1;
   boolean idleInTransaction;
 
@@ -93,6 +97,16 @@ public final class SessionRecord {
     return endTime;
   }
 
+  /** Returns when the client sent its commit, or the statement that commits. */
+  public long getCommitTime() {
+    return commitTime;
+  }
+
+  /** Returns the index of the statement that made the write {@code writeId}. */
+  public int getStatementIndex(int writeId) {
+    return requireNonNull(statementsByFirstWriteId.floorEntry(writeId)).getValue();
+  }
+
   public boolean isAcknowledgedBefore(long time) {
     return outcome == Outcome.COMMITTED && endTime < time;
   }
@@ -123,7 +137,7 @@ public final class SessionRecord {
     return "session %d (%s on %s from %s to %s, token %d, position %d, %s%s)"
         .formatted(
             id,
-            plan.mode(),
+            plan.mode().isTransaction() ? plan.mode() + " at " + plan.isolation() : plan.mode(),
             routerId,
             Scheduler.formatTime(startTime),
             isFinished() ? Scheduler.formatTime(endTime) : "no end",

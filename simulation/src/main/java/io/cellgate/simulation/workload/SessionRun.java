@@ -10,17 +10,14 @@ import io.cellgate.core.shard.Cluster;
 import io.cellgate.core.shard.CutOptions;
 import io.cellgate.core.shard.CutOptions.Recency;
 import io.cellgate.core.shard.Footprint;
-import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardSession;
 import io.cellgate.core.shard.Transaction;
 import io.cellgate.core.shard.TransactionOptions;
 import io.cellgate.router.routing.ClusterMonitor;
 import io.cellgate.router.routing.RecentWrites.StartState;
-import io.cellgate.simulation.runtime.InvariantViolation;
 import io.cellgate.simulation.runtime.Scheduler;
 import io.cellgate.simulation.workload.SessionPlan.Mode;
 import io.cellgate.simulation.workload.SessionRecord.Outcome;
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +28,7 @@ final class SessionRun {
   private final SessionRecord record;
   private final SessionPlan plan;
   private final Gateway gateway;
+  private final @Nullable SqlTable table;
   private final Scheduler scheduler;
   private final Runnable onFinished;
   private @Nullable ShardSession session;
@@ -39,7 +37,8 @@ final class SessionRun {
   private boolean interrupted;
   private boolean isCutDelayed;
 
-  SessionRun(SessionRecord record, Gateway gateway, Scheduler scheduler, Runnable onFinished) {
+  SessionRun(SessionRecord record, Gateway gateway, @Nullable SqlTable table, Scheduler scheduler, Runnable onFinished) {
+    this.table = table;
     this.record = record;
     this.plan = record.getPlan();
     this.gateway = gateway;
@@ -59,32 +58,34 @@ final class SessionRun {
 
   void start() {
     Cluster cluster = gateway.cluster();
+    long token = Math.max(plan.token(), table == null ? 0 : table.getCatalogPosition());
     switch (plan.mode()) {
-      case CUT, STRONG_CUT, LATE_LOOKUPS -> handleOpened(cluster.openCut(createCutOptions()));
+      case CUT, STRONG_CUT, LATE_LOOKUPS -> handleOpened(cluster.openCut(createCutOptions(token)));
       case LONG_SNAPSHOT ->
           cluster.openLongSnapshot(
-              new CutOptions(plan.token(), plan.limitNanos()),
-              createCallback(this::handleOpened, this::finishSession));
+              new CutOptions(token, plan.limitNanos()),
+              new CheckedCallback<>(record, this::handleOpened, this::finishSession));
       case AUTOCOMMIT, DIRECT_AUTOCOMMIT, COMMIT, ROLLBACK ->
           handleOpened(
-              cluster.beginTransaction(new TransactionOptions(plan.token(), plan.limitNanos())));
+              cluster.beginTransaction(
+                  new TransactionOptions(token, plan.limitNanos(), plan.isolation())));
     }
   }
 
-  private CutOptions createCutOptions() {
+  private CutOptions createCutOptions(long token) {
     return new CutOptions(
-        plan.token(),
+        token,
         plan.limitNanos(),
         plan.mode() == Mode.STRONG_CUT ? Recency.STRONG : Recency.ROUTER_WRITES,
         plan.mode() == Mode.LATE_LOOKUPS || plan.statements().size() == 1);
   }
 
-  private void beginReplicaStatement(Statement statement) {
-    if (statementIndex == 1) {
+  private void beginStatement(StatementRun run) {
+    if (statementIndex == 1 && !plan.mode().isTransaction()) {
       recordExemptions();
     }
     if (plan.mode() != Mode.LATE_LOOKUPS) {
-      requireNonNull(session).beginStatement(statement.getReadFootprint());
+      requireNonNull(session).beginStatement(run.getFootprint());
     } else if (statementIndex == 1) {
       requireNonNull(session).beginStatement(Footprint.READ);
     }
@@ -126,8 +127,8 @@ final class SessionRun {
       Statement statement = plan.statements().get(statementIndex++);
       gateway.process().schedule(statement.delayNanos(), () -> startStatement(statement));
     } else if (plan.mode() == Mode.COMMIT && !interrupted) {
-      record.outcome = Outcome.UNKNOWN;
-      getTransaction().commit(createCallback(this::handleCommitted, this::finishSession));
+      startCommit();
+      getTransaction().commit(new CheckedCallback<>(record, this::handleCommitted, this::finishSession));
     } else {
       finishSession(interrupted ? createInterruption() : null);
     }
@@ -139,75 +140,48 @@ final class SessionRun {
       finishSession(createInterruption());
       return;
     }
-    StatementRun run = new StatementRun(record, statement, nextWriteId, scheduler.getTime());
+    long time = scheduler.getTime();
+    StatementRun run =
+        table == null
+            ? new ListStatementRun(record, statementIndex - 1, nextWriteId, time)
+            : new SqlStatementRun(table, gateway, record, statementIndex - 1, nextWriteId, time);
     nextWriteId = run.getNextWriteId();
-    if (!plan.mode().isTransaction()) {
-      run.splitKeyList();
-      beginReplicaStatement(statement);
-    } else {
-      getTransaction().beginStatement(statement.getTransactionFootprint());
-    }
+    beginStatement(run);
     int savepoint = plan.mode().isTransaction() ? getTransaction().createSavepoint() : 0;
-    if (plan.mode() == Mode.DIRECT_AUTOCOMMIT && statementIndex == plan.statements().size()) {
-      record.outcome = Outcome.UNKNOWN;
-      getTransaction()
-          .tryCommitDirectly(
-              run.createRequestPerOperation(),
-              createCallback(
-                  committed -> {
-                    if (committed) {
-                      handleCommitted(getTransaction().getPosition());
-                    } else {
-                      sendBatch(statement, run, savepoint);
-                    }
-                  },
-                  this::finishSession));
-    } else {
-      sendBatch(statement, run, savepoint);
-    }
-  }
-
-  private void sendBatch(Statement statement, StatementRun run, int savepoint) {
     boolean commits =
         (plan.mode() == Mode.AUTOCOMMIT || plan.mode() == Mode.DIRECT_AUTOCOMMIT)
             && statementIndex == plan.statements().size();
-    Callback<List<Page>> callback =
-        createCallback(
-            pages -> {
-              if (isCutDelayed) {
-                recordExemptions();
-              }
-              run.addPages(pages);
-              if (!run.getRequests().isEmpty()) {
-                record.outcome = Outcome.NOT_COMMITTED;
-                sendBatch(statement, run, savepoint);
-                return;
-              }
-              run.recordObservations();
-              record.position = requireNonNull(session).getPosition();
-              if (commits) {
-                handleCommitted(record.position);
-              } else if (statement.rolledBack()) {
-                rollBackStatement(run, savepoint);
-              } else {
-                scheduleStatement();
-              }
-            },
-            error -> {
-              if (!commits
-                  && session instanceof Transaction transaction
-                  && transaction.isActive()) {
-                rollBackStatement(run, savepoint);
-              } else {
-                finishSession(error);
-              }
-            });
     if (commits) {
-      record.outcome = Outcome.UNKNOWN;
-      getTransaction().executeAndCommit(run.getRequests(), callback);
-    } else {
-      requireNonNull(session).execute(run.getRequests(), callback);
+      startCommit();
     }
+    Consumer<Long> onSuccess =
+        position -> {
+          if (isCutDelayed) {
+            recordExemptions();
+          }
+          record.position = position;
+          if (commits) {
+            handleCommitted(position);
+          } else if (statement.rolledBack()) {
+            rollBackStatement(run, savepoint);
+          } else {
+            scheduleStatement();
+          }
+        };
+    Consumer<DatabaseException> onFailure =
+        error -> {
+          if (!commits && session instanceof Transaction transaction && transaction.isActive()) {
+            rollBackStatement(run, savepoint);
+          } else {
+            finishSession(error);
+          }
+        };
+    run.execute(requireNonNull(session), commits, Callback.of(onSuccess, onFailure));
+  }
+
+  private void startCommit() {
+    record.outcome = Outcome.UNKNOWN;
+    record.commitTime = scheduler.getTime();
   }
 
   private void rollBackStatement(StatementRun run, int savepoint) {
@@ -241,35 +215,5 @@ final class SessionRun {
 
   private static DatabaseException createInterruption() {
     return ClusterError.INTERRUPTED.toException("the client disconnected between statements");
-  }
-
-  /** Returns a callback that fails the run if it is called twice or with an internal error. */
-  private <T> Callback<T> createCallback(
-      Consumer<T> onSuccess, Consumer<DatabaseException> onFailure) {
-    return new Callback<>() {
-      private boolean called;
-
-      @Override
-      public void onSuccess(T result) {
-        markCalled();
-        onSuccess.accept(result);
-      }
-
-      @Override
-      public void onFailure(DatabaseException error) {
-        markCalled();
-        if (error.hasCode(ClusterError.INTERNAL)) {
-          throw new InvariantViolation("NoUncaughtException", record + ": " + error.getMessage());
-        }
-        onFailure.accept(error);
-      }
-
-      private void markCalled() {
-        if (called) {
-          throw new InvariantViolation("CallbackRunsOnce", record + " got a second answer");
-        }
-        called = true;
-      }
-    };
   }
 }

@@ -1,6 +1,5 @@
 package io.cellgate.simulation.workload;
 
-import io.cellgate.core.shard.Footprint;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -36,23 +35,6 @@ public record Statement(
       operations.put(shard, List.of(FULL_SCAN));
     }
     return new Statement(operations, 0, Integer.MAX_VALUE, false);
-  }
-
-  Footprint getReadFootprint() {
-    boolean readsOnlyKeys =
-        operations.values().stream()
-            .flatMap(List::stream)
-            .allMatch(operation -> operation.kind() == Operation.Kind.GET);
-    return readsOnlyKeys ? Footprint.KEY_READ : Footprint.SCAN;
-  }
-
-  Footprint getTransactionFootprint() {
-    boolean onlyLocks =
-        operations.values().stream()
-            .flatMap(List::stream)
-            .map(Operation::kind)
-            .allMatch(kind -> kind == Operation.Kind.LOCK || kind == Operation.Kind.APPEND);
-    return onlyLocks ? Footprint.LOCK : Footprint.READ;
   }
 
   public Statement withDelay(long newDelayNanos) {

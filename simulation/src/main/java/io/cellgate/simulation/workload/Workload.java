@@ -35,7 +35,7 @@ public final class Workload {
     this.scheduler = scheduler;
     this.history = history;
     this.random = random;
-    this.generator = new PlanGenerator(random, shardCount);
+    this.generator = new PlanGenerator(random, shardCount, history.isUsingSql());
     this.gateways = gateways;
     this.raisesWhenClosed = random.nextInt(8) == 0;
     this.meanIntervalNanos = SECONDS.toNanos(1) / sessionsPerSecond;

@@ -1,5 +1,8 @@
 package io.cellgate.simulation.workload;
 
+import io.cellgate.core.shard.IsolationLevel;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import static io.cellgate.simulation.workload.SessionRecord.Outcome.COMMITTED;
 import static io.cellgate.simulation.workload.SessionRecord.Outcome.NOT_COMMITTED;
 import static io.cellgate.simulation.workload.SessionRecord.Outcome.UNKNOWN;
@@ -24,6 +27,7 @@ final class HistoryInvariantTest {
 
   private final List<SessionRecord> sessions = new ArrayList<>();
   private final Map<Row, List<SessionRecord>> finalWriters = new LinkedHashMap<>();
+  private IsolationLevel isolation = IsolationLevel.REPEATABLE_READ;
 
   @Test
   void acceptsStaleReadWithinBoundAndUnknownOutcomes() {
@@ -136,12 +140,53 @@ final class HistoryInvariantTest {
     assertViolates("StrongReadRecency");
   }
 
+  @ParameterizedTest
+  @CsvSource({"READ_COMMITTED,", "REPEATABLE_READ, SnapshotIsolation", "SERIALIZABLE, SnapshotIsolation"})
+  void permitsLostUpdateOnlyAtReadCommitted(IsolationLevel level, String invariant) {
+    isolation = level;
+    commit(0, 10, X);
+    read(commit(0, 20, X), X);
+    assertViolates(invariant);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"READ_COMMITTED,", "REPEATABLE_READ,", "SERIALIZABLE, Serializability"})
+  void rejectsWriteSkewOnlyAtSerializable(IsolationLevel level, String invariant) {
+    isolation = level;
+    read(commit(0, 10, X), Y);
+    read(commit(0, 20, Y), X);
+    assertViolates(invariant);
+  }
+
+  @Test
+  void rejectsStatementWithAnOlderSnapshotThanTheOneBeforeAtReadCommitted() {
+    isolation = IsolationLevel.READ_COMMITTED;
+    SessionRecord writer = commit(1, 10, X, Y);
+    SessionRecord reader = start(Mode.ROLLBACK, 0, 0, 10);
+    read(reader, Y);
+    read(reader, X, writer);
+    check();
+    read(reader, Y);
+    assertViolates("ReadCommitted");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"READ_COMMITTED,", "REPEATABLE_READ, LocksLastUntilCommit"})
+  void rejectsCommitAfterAnInsertIntoALockedRange(IsolationLevel level, String invariant) {
+    isolation = level;
+    SessionRecord holder = commit(0, 5);
+    addObservation(holder, 0, Operation.Kind.SCAN_FOR_SHARE, X);
+    commit(1, 10, X);
+    holder.commitTime = SECONDS.toNanos(2);
+    assertViolates(invariant);
+  }
+
   private SessionRecord start(Mode mode, int time, long token, long position) {
     SessionRecord session =
         new SessionRecord(
             sessions.size(),
             "router",
-            SessionPlan.create(mode).withToken(token),
+            SessionPlan.create(mode).withToken(token).withIsolation(isolation),
             SECONDS.toNanos(time));
     session.endTime = session.getStartTime();
     session.position = position;
@@ -152,6 +197,7 @@ final class HistoryInvariantTest {
   private SessionRecord commit(int time, long position, Row... rows) {
     SessionRecord session = start(Mode.COMMIT, time, 0, position);
     session.outcome = COMMITTED;
+    session.statementsByFirstWriteId.put(0, Integer.MAX_VALUE);
     for (Row row : rows) {
       session.writes.put(getWriteId(session, row), row);
       finalWriters.computeIfAbsent(row, _ -> new ArrayList<>()).add(session);
@@ -159,10 +205,16 @@ final class HistoryInvariantTest {
     return session;
   }
 
+  /** Adds a statement that reads {@code row} without a lock. */
   private static void read(SessionRecord reader, Row row, SessionRecord... writers) {
+    addObservation(reader, reader.observations.size(), Operation.Kind.GET, row, writers);
+  }
+
+  private static void addObservation(
+      SessionRecord reader, int statementIndex, Operation.Kind kind, Row row, SessionRecord... writers) {
     int[] writeIds = Arrays.stream(writers).mapToInt(writer -> getWriteId(writer, row)).toArray();
     reader.observations.add(
-        new Observation(row, writeIds, Operation.Kind.GET, reader.getStartTime()));
+        new Observation(row, writeIds, kind, statementIndex, reader.getStartTime()));
   }
 
   private static int getWriteId(SessionRecord session, Row row) {
@@ -175,7 +227,12 @@ final class HistoryInvariantTest {
     HistoryInvariant.checkAll(new VersionOrder(sessions, audit));
   }
 
+  /** Asserts that every invariant holds if {@code invariant} is null. */
   private void assertViolates(String invariant) {
+    if (invariant == null) {
+      check();
+      return;
+    }
     assertThatThrownBy(this::check)
         .isInstanceOf(InvariantViolation.class)
         .hasMessageStartingWith(invariant + ": ");
