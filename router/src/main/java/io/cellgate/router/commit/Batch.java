@@ -55,6 +55,7 @@ final class Batch {
   /** The requests of each shard whose result a later cut can change. */
   private final Map<Participant, List<ShardRequest>> repeatableWorks = new LinkedHashMap<>();
 
+  private final Set<Participant> awaitedParticipants = new LinkedHashSet<>();
   private final Map<Integer, List<Page>> pagesByShard = new HashMap<>();
   private final List<Participant> rangeHolders = new ArrayList<>(0);
   private int attemptCount;
@@ -112,9 +113,9 @@ final class Batch {
     return isCancelled;
   }
 
-  /** Sends {@code request} to each shard where this batch can wait for a lock. */
+  /** Sends {@code request} to each shard that has not answered, and so can wait for a lock. */
   void sendToWaitingShards(Request request) {
-    repeatableWorks.keySet().forEach(participant -> participant.send(request));
+    awaitedParticipants.forEach(participant -> participant.send(request));
   }
 
   private void sendFirstAttempt() {
@@ -174,6 +175,7 @@ final class Batch {
       rangeHolders.add(participant);
     }
     participant.lastBatch = number;
+    awaitedParticipants.add(participant);
     new PrimaryCall(
             client,
             transaction,
@@ -198,6 +200,7 @@ final class Batch {
 
   /** Updates the transaction's state from {@code reply}. Returns {@link Reply.Failed} on errors. */
   private Reply recordReply(Participant participant, Reply reply) {
+    awaitedParticipants.remove(participant);
     if (reply instanceof Reply.Executed executed) {
       participant.update(executed);
       snapshot.raiseCut(executed.snapshot());
