@@ -1,10 +1,8 @@
 package io.cellgate.simulation;
 
-import io.cellgate.core.runtime.Callback;
-import io.cellgate.simulation.workload.SqlTable;
-import java.util.concurrent.atomic.AtomicReference;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.cellgate.core.runtime.Callback;
 import io.cellgate.simulation.check.HistoryInvariant;
 import io.cellgate.simulation.check.VersionOrder;
 import io.cellgate.simulation.cluster.ClusterConfig;
@@ -20,12 +18,14 @@ import io.cellgate.simulation.workload.Operation;
 import io.cellgate.simulation.workload.Row;
 import io.cellgate.simulation.workload.SessionPlan;
 import io.cellgate.simulation.workload.SessionRecord;
+import io.cellgate.simulation.workload.SqlTable;
 import io.cellgate.simulation.workload.Statement;
 import io.cellgate.simulation.workload.Workload;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;

@@ -1,11 +1,11 @@
 package io.cellgate.simulation.check;
 
 import io.cellgate.core.shard.IsolationLevel;
-import java.util.stream.Collectors;
 import io.cellgate.simulation.workload.Observation;
 import io.cellgate.simulation.workload.SessionRecord;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** No snapshot, and not the final state, has some writes of a transaction without the others. */
 final class AtomicVisibility implements HistoryInvariant {

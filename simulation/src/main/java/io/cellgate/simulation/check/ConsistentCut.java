@@ -1,8 +1,8 @@
 package io.cellgate.simulation.check;
 
-import io.cellgate.core.shard.IsolationLevel;
 import static java.util.Objects.requireNonNull;
 
+import io.cellgate.core.shard.IsolationLevel;
 import io.cellgate.simulation.workload.SessionRecord;
 import java.util.HashMap;
 import java.util.Map;
@@ -18,7 +18,8 @@ final class ConsistentCut implements HistoryInvariant {
   @Override
   public void check(VersionOrder order) {
     Map<OrderGraph.Point, Bound> bounds = new HashMap<>();
-    for (OrderGraph.Point point : new OrderGraph(order, IsolationLevel.SERIALIZABLE).getSortedPoints()) {
+    for (OrderGraph.Point point :
+        new OrderGraph(order, IsolationLevel.SERIALIZABLE).getSortedPoints()) {
       SessionRecord session = point.session;
       boolean isCut = !point.commit && !session.getPlan().mode().isTransaction();
       Bound bound = new Bound(isCut ? session.getPosition() : session.getPlan().token(), point);

@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.stream.Collectors;
 
 /**
- * One total order of all snapshots and commits explains every read and every lock, when each session
- * is held to its own level, but at most to {@code maxLevel}.
+ * One total order of all snapshots and commits explains every read and every lock, when each
+ * session is held to its own level, but at most to {@code maxLevel}.
  */
 record IsolationInvariant(IsolationLevel maxLevel) implements HistoryInvariant {
   @Override

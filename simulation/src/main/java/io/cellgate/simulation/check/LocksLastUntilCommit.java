@@ -14,7 +14,8 @@ final class LocksLastUntilCommit implements HistoryInvariant {
               order.findMissedWriter(
                   session, read, missed -> missed.isAcknowledgedBefore(session.getCommitTime()));
           if (writer != null) {
-            throw createViolation("%s lost the lock of its %s to %s".formatted(session, read, writer));
+            throw createViolation(
+                "%s lost the lock of its %s to %s".formatted(session, read, writer));
           }
         }
       }

@@ -1,15 +1,15 @@
 package io.cellgate.simulation.check;
 
 import io.cellgate.core.shard.IsolationLevel;
-import java.util.Collections;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.IntFunction;
 import io.cellgate.simulation.workload.Observation;
 import io.cellgate.simulation.workload.Operation;
 import io.cellgate.simulation.workload.SessionRecord;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -97,7 +97,8 @@ final class OrderGraph {
       }
       if (version < finalWrites.length) {
         // A lock or a guard keeps the row unchanged until the commit, not just in the snapshot.
-        boolean held = read.holdsLock(level) || (read.kind() == Operation.Kind.GUARD && version > 0);
+        boolean held =
+            read.holdsLock(level) || (read.kind() == Operation.Kind.GUARD && version > 0);
         (wrote && held ? commit : snapshot).addSuccessor(getCommit(finalWrites[version]));
       }
     }

@@ -7,7 +7,9 @@ import io.cellgate.simulation.workload.SessionRecord;
 abstract class RecencyInvariant implements HistoryInvariant {
   abstract boolean mustSee(SessionRecord reader, SessionRecord writer);
 
-  /** Returns the time before which a write must have been acknowledged for {@code read} to have it. */
+  /**
+   * Returns the time before which a write must have been acknowledged for {@code read} to have it.
+   */
   long getStartTime(SessionRecord reader, Observation read) {
     return reader.getStartTime();
   }

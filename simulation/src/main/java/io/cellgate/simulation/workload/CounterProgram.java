@@ -1,6 +1,5 @@
 package io.cellgate.simulation.workload;
 
-import io.cellgate.sql.program.ProgramDecoder;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.Cursor;
@@ -9,6 +8,7 @@ import io.cellgate.core.shard.Locking;
 import io.cellgate.core.shard.ShardProgram;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.ShardView;
+import io.cellgate.sql.program.ProgramDecoder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

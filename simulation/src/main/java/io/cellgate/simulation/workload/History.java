@@ -1,10 +1,10 @@
 package io.cellgate.simulation.workload;
 
-import org.jspecify.annotations.Nullable;
 import io.cellgate.simulation.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Starts client sessions, and keeps the record of each. A session's id is its index. */
 public final class History {

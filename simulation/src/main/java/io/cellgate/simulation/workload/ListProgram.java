@@ -1,12 +1,12 @@
 package io.cellgate.simulation.workload;
 
-import io.cellgate.core.shard.Locking;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.ErrorCode;
 import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.KeyRange;
+import io.cellgate.core.shard.Locking;
 import io.cellgate.core.shard.ShardProgram;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.ShardView;
@@ -90,7 +90,12 @@ public final class ListProgram implements ShardProgram {
     byte[] run(Operation operation, int firstWriteId, byte[] lastKey) {
       int key = operation.key();
       switch (operation.kind()) {
-        case SCAN, SCAN_DESCENDING, SCAN_FOR_SHARE, SCAN_FOR_UPDATE, SCAN_SKIP_LOCKED, SCAN_NOWAIT -> {
+        case SCAN,
+            SCAN_DESCENDING,
+            SCAN_FOR_SHARE,
+            SCAN_FOR_UPDATE,
+            SCAN_SKIP_LOCKED,
+            SCAN_NOWAIT -> {
           return scanRows(operation, lastKey);
         }
         case GET -> readRow(key, view::get);

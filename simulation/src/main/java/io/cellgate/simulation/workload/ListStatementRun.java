@@ -1,18 +1,18 @@
 package io.cellgate.simulation.workload;
 
+import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.shard.Footprint;
-import io.cellgate.core.shard.ShardSession;
-import io.cellgate.core.shard.Transaction;
-import java.util.function.Consumer;
-import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
+import io.cellgate.core.shard.ShardSession;
+import io.cellgate.core.shard.Transaction;
 import io.cellgate.simulation.runtime.InvariantViolation;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** Runs a statement as batches of {@link ListProgram}. */
 final class ListStatementRun extends StatementRun {
@@ -29,7 +29,8 @@ final class ListStatementRun extends StatementRun {
     int writeId = firstWriteId;
     for (Map.Entry<Integer, List<Operation>> entry : statement.operations().entrySet()) {
       requests.add(
-          ListProgram.createRequest(entry.getKey(), entry.getValue(), writeId, statement.pageSize()));
+          ListProgram.createRequest(
+              entry.getKey(), entry.getValue(), writeId, statement.pageSize()));
       writeId += entry.getValue().size();
     }
     if (!session.getPlan().mode().isTransaction()) {
@@ -39,7 +40,8 @@ final class ListStatementRun extends StatementRun {
 
   @Override
   Footprint getFootprint() {
-    if (accesses.stream().anyMatch(access -> access.kind().isLocking() || access.kind().isWrite())) {
+    if (accesses.stream()
+        .anyMatch(access -> access.kind().isLocking() || access.kind().isWrite())) {
       return Footprint.LOCK;
     }
     return accesses.stream().allMatch(access -> access.kind() == Operation.Kind.GET)
@@ -67,7 +69,8 @@ final class ListStatementRun extends StatementRun {
         };
     ((Transaction) shards)
         .tryCommitDirectly(
-            createRequestPerOperation(), new CheckedCallback<>(session, onResult, callback::onFailure));
+            createRequestPerOperation(),
+            new CheckedCallback<>(session, onResult, callback::onFailure));
   }
 
   private void sendBatch(ShardSession shards, boolean commits, Callback<Long> callback) {
@@ -143,7 +146,8 @@ final class ListStatementRun extends StatementRun {
   /** Records what the finished statement read, including the rows that it found absent. */
   private void recordObservations() {
     for (Access access : accesses) {
-      ResultKey key = new ResultKey(access.row().shard(), access.operationIndex(), access.row().key());
+      ResultKey key =
+          new ResultKey(access.row().shard(), access.operationIndex(), access.row().key());
       recordObservation(access, results.getOrDefault(key, new int[0]));
     }
   }

@@ -1,11 +1,11 @@
 package io.cellgate.simulation.workload;
 
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.LockMode;
 import io.cellgate.core.shard.Locking;
 import io.cellgate.core.shard.Locking.WaitPolicy;
 import org.jspecify.annotations.Nullable;
-import io.cellgate.core.codec.ByteReader;
-import io.cellgate.core.codec.ByteWriter;
 
 /**
  * One step of a {@link ListProgram}, on the rows from {@code key} inclusive to {@code endKey}

@@ -1,9 +1,9 @@
 package io.cellgate.simulation.workload;
 
-import io.cellgate.core.shard.IsolationLevel;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.cellgate.core.shard.IsolationLevel;
 import io.cellgate.simulation.workload.Operation.Kind;
 import io.cellgate.simulation.workload.SessionPlan.Mode;
 import java.util.ArrayList;
@@ -21,7 +21,7 @@ public final class PlanGenerator {
   /** Above the other rows, and even, so that its stored key never changes. */
   private static final int GUARDED_KEY = Statement.MAX_ROWS_PER_SHARD - 2;
 
-  private static final int MAX_SHARDS_PER_SCAN = 8;
+  static final int MAX_SHARDS_PER_SCAN = 8;
 
   private final SplittableRandom random;
   private final int shardCount;

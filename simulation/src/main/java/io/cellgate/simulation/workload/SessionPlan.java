@@ -1,7 +1,7 @@
 package io.cellgate.simulation.workload;
 
-import io.cellgate.core.shard.IsolationLevel;
 import io.cellgate.core.shard.Cluster;
+import io.cellgate.core.shard.IsolationLevel;
 import java.util.List;
 
 /**
@@ -11,7 +11,8 @@ import java.util.List;
  * @param limitNanos the maximum staleness of a replica session, or a transaction's lock timeout
  * @param isolation REPEATABLE READ for a replica session
  */
-public record SessionPlan(Mode mode, List<Statement> statements, long token, long limitNanos, IsolationLevel isolation) {
+public record SessionPlan(
+    Mode mode, List<Statement> statements, long token, long limitNanos, IsolationLevel isolation) {
   /** How the session starts and ends. */
   public enum Mode {
     CUT,
@@ -33,7 +34,8 @@ public record SessionPlan(Mode mode, List<Statement> statements, long token, lon
 
   /** Returns a plan with no token and the default limit. */
   public static SessionPlan create(Mode mode, Statement... statements) {
-    return new SessionPlan(mode, List.of(statements), 0, Cluster.MAX_STALENESS_NANOS, IsolationLevel.REPEATABLE_READ);
+    return new SessionPlan(
+        mode, List.of(statements), 0, Cluster.MAX_STALENESS_NANOS, IsolationLevel.REPEATABLE_READ);
   }
 
   public SessionPlan withToken(long newToken) {

@@ -1,6 +1,7 @@
 package io.cellgate.simulation.workload;
 
 import static java.util.Objects.requireNonNull;
+
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.simulation.runtime.Scheduler;
 import java.util.ArrayList;

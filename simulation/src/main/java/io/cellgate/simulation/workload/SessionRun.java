@@ -37,7 +37,12 @@ final class SessionRun {
   private boolean interrupted;
   private boolean isCutDelayed;
 
-  SessionRun(SessionRecord record, Gateway gateway, @Nullable SqlTable table, Scheduler scheduler, Runnable onFinished) {
+  SessionRun(
+      SessionRecord record,
+      Gateway gateway,
+      @Nullable SqlTable table,
+      Scheduler scheduler,
+      Runnable onFinished) {
     this.table = table;
     this.record = record;
     this.plan = record.getPlan();
@@ -128,7 +133,8 @@ final class SessionRun {
       gateway.process().schedule(statement.delayNanos(), () -> startStatement(statement));
     } else if (plan.mode() == Mode.COMMIT && !interrupted) {
       startCommit();
-      getTransaction().commit(new CheckedCallback<>(record, this::handleCommitted, this::finishSession));
+      getTransaction()
+          .commit(new CheckedCallback<>(record, this::handleCommitted, this::finishSession));
     } else {
       finishSession(interrupted ? createInterruption() : null);
     }

@@ -52,11 +52,17 @@ final class SqlStatementRun extends StatementRun implements RowSink {
     this.isDescending = random.nextBoolean();
     boolean isOrdered = random.nextInt(3) == 0;
     // The final state is read by a scan of all rows.
-    boolean isFullScan = statement.operations().values().stream().anyMatch(list -> list.contains(Statement.FULL_SCAN));
+    boolean isFullScan =
+        statement.operations().values().stream()
+            .anyMatch(list -> list.contains(Statement.FULL_SCAN));
     this.limit =
-        isOrdered && !kind.isWrite() && !isFullScan && random.nextBoolean() ? random.nextInt(1, 4) : NO_LIMIT;
+        isOrdered && !kind.isWrite() && !isFullScan && random.nextBoolean()
+            ? random.nextInt(1, 4)
+            : NO_LIMIT;
     String order =
-        isOrdered ? "ORDER BY address %s LIMIT %d ".formatted(isDescending ? "DESC" : "", limit) : "";
+        isOrdered
+            ? "ORDER BY address %s LIMIT %d ".formatted(isDescending ? "DESC" : "", limit)
+            : "";
     this.planned = table.planStatement(formatSql(order));
   }
 
@@ -148,7 +154,8 @@ final class SqlStatementRun extends StatementRun implements RowSink {
     Consumer<DatabaseException> onFailure =
         error -> {
           if (Arrays.stream(ClusterError.values()).noneMatch(error::hasCode)) {
-            throw new InvariantViolation("NoUncaughtException", session + ": " + error.getMessage());
+            throw new InvariantViolation(
+                "NoUncaughtException", session + ": " + error.getMessage());
           }
           callback.onFailure(error);
         };

@@ -75,7 +75,13 @@ public final class SqlTable {
     @Nullable Object[] parameters =
         normalized.getParameters().stream().map(Literals::toValue).toArray();
     PlanContext context =
-        new PlanContext(catalogs.getCatalog(), DATABASE, ParameterSlot.ofValues(parameters), Collation.DEFAULT, true, _ -> null);
+        new PlanContext(
+            catalogs.getCatalog(),
+            DATABASE,
+            ParameterSlot.ofValues(parameters),
+            Collation.DEFAULT,
+            true,
+            _ -> null);
     return new PlannedStatement(Planner.createPlan(normalized.parse(), context), parameters);
   }
 
@@ -84,7 +90,9 @@ public final class SqlTable {
   }
 
   /** Returns a condition for the rows of {@code statement}, on the primary key or on the index. */
-  String formatCondition(Statement statement, boolean usesIndex) {
+  String formatCondition(Statement statement, boolean prefersIndex) {
+    // A condition on the index reads every shard.
+    boolean usesIndex = prefersIndex && slots.length <= PlanGenerator.MAX_SHARDS_PER_SCAN;
     List<String> terms = new ArrayList<>();
     statement
         .operations()
@@ -94,7 +102,9 @@ public final class SqlTable {
             int last = first + operation.endKey() - operation.key() - 1;
             String values = first == last ? "= " + first : "BETWEEN " + first + " AND " + last;
             terms.add(
-                usesIndex ? "address " + values : "(slot = %d AND id %s)".formatted(slots[shard], values));
+                usesIndex
+                    ? "address " + values
+                    : "(slot = %d AND id %s)".formatted(slots[shard], values));
           }
         });
     return String.join(" OR ", terms);
@@ -125,7 +135,8 @@ public final class SqlTable {
         writes.stream()
             .map(write -> "WHEN " + getAddress(write.row()) + " THEN " + formatElement(write))
             .collect(joining(" ", "CASE address ", " END"));
-    return "UPDATE lists SET %s WHERE %s %s".formatted(APPEND.formatted(element), condition, clauses);
+    return "UPDATE lists SET %s WHERE %s %s"
+        .formatted(APPEND.formatted(element), condition, clauses);
   }
 
   private static String formatElement(Access write) {

@@ -66,7 +66,11 @@ abstract class StatementRun {
     if (writeIds.length > 0 || provesAbsence(access.kind())) {
       session.observations.add(
           new Observation(
-              access.row(), removeOwnWrites(access, writeIds), access.kind(), statementIndex, startTime));
+              access.row(),
+              removeOwnWrites(access, writeIds),
+              access.kind(),
+              statementIndex,
+              startTime));
     }
   }
 

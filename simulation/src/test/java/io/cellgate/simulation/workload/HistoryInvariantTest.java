@@ -1,14 +1,12 @@
 package io.cellgate.simulation.workload;
 
-import io.cellgate.core.shard.IsolationLevel;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import static io.cellgate.simulation.workload.SessionRecord.Outcome.COMMITTED;
 import static io.cellgate.simulation.workload.SessionRecord.Outcome.NOT_COMMITTED;
 import static io.cellgate.simulation.workload.SessionRecord.Outcome.UNKNOWN;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cellgate.core.shard.IsolationLevel;
 import io.cellgate.simulation.check.HistoryInvariant;
 import io.cellgate.simulation.check.VersionOrder;
 import io.cellgate.simulation.runtime.InvariantViolation;
@@ -19,6 +17,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each checker rejects a minimal history with its anomaly. Times are in seconds. */
 final class HistoryInvariantTest {
@@ -141,7 +141,11 @@ final class HistoryInvariantTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"READ_COMMITTED,", "REPEATABLE_READ, SnapshotIsolation", "SERIALIZABLE, SnapshotIsolation"})
+  @CsvSource({
+    "READ_COMMITTED,",
+    "REPEATABLE_READ, SnapshotIsolation",
+    "SERIALIZABLE, SnapshotIsolation"
+  })
   void permitsLostUpdateOnlyAtReadCommitted(IsolationLevel level, String invariant) {
     isolation = level;
     commit(0, 10, X);
@@ -211,7 +215,11 @@ final class HistoryInvariantTest {
   }
 
   private static void addObservation(
-      SessionRecord reader, int statementIndex, Operation.Kind kind, Row row, SessionRecord... writers) {
+      SessionRecord reader,
+      int statementIndex,
+      Operation.Kind kind,
+      Row row,
+      SessionRecord... writers) {
     int[] writeIds = Arrays.stream(writers).mapToInt(writer -> getWriteId(writer, row)).toArray();
     reader.observations.add(
         new Observation(row, writeIds, kind, statementIndex, reader.getStartTime()));

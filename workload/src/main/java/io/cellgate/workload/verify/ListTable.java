@@ -61,7 +61,10 @@ public record ListTable(String database, int slotCount) {
   /** The only query with parameters, which makes it a prepared statement. */
   Query selectKey(long key) {
     return new Query(
-        formatSelect("WHERE slot = ? AND id = ?"), List.of(key % slotCount, key), List.of(key), false);
+        formatSelect("WHERE slot = ? AND id = ?"),
+        List.of(key % slotCount, key),
+        List.of(key),
+        false);
   }
 
   /** Reads the secondary index of every shard. */

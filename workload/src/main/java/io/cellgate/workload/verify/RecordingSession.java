@@ -91,7 +91,8 @@ final class RecordingSession implements AutoCloseable {
       outcome = isCommitSent && !isDefinite ? Operation.Outcome.UNKNOWN : Operation.Outcome.FAILED;
     }
     int index = recordOperation(kind, startNanos, outcome);
-    boolean hasRead = steps.stream().anyMatch(step -> step.type().isRead() && !step.rows().isEmpty());
+    boolean hasRead =
+        steps.stream().anyMatch(step -> step.type().isRead() && !step.rows().isEmpty());
     if (outcome == Operation.Outcome.SUCCEEDED || (hasRead && !outcome.mayHaveEffect())) {
       previousIndex = index;
     }

@@ -17,8 +17,9 @@ import java.util.Set;
 /**
  * Decides the isolation levels. Each operation has a snapshot vertex, or one for each statement at
  * READ COMMITTED, and then a commit vertex. An edge means "is at or before", so any cycle is a
- * violation: G0, G1c or a long fork at every level, and a lost update or read skew with one snapshot.
- * Write skew makes a cycle only through the edges of locks, which SERIALIZABLE takes for all reads.
+ * violation: G0, G1c or a long fork at every level, and a lost update or read skew with one
+ * snapshot. Write skew makes a cycle only through the edges of locks, which SERIALIZABLE takes for
+ * all reads.
  *
  * <p>Edges are linked lists in arrays, because a long run has tens of millions.
  */
@@ -139,7 +140,8 @@ final class DependencyGraph {
     int vertex = start;
     do {
       Arrival arrival = requireNonNull(arrivals.get(vertex));
-      cycle.add(new Edge(findOperation(arrival.source()), arrival.dependency(), findOperation(vertex)));
+      cycle.add(
+          new Edge(findOperation(arrival.source()), arrival.dependency(), findOperation(vertex)));
       vertex = arrival.source();
     } while (vertex != start);
     return cycle.reversed();

@@ -67,7 +67,8 @@ final class ReadChecker {
   }
 
   /** Returns null if {@code row} is no version of its list. */
-  private @Nullable VersionRead checkRow(int index, int stepIndex, Step.Row row, String ownElements) {
+  private @Nullable VersionRead checkRow(
+      int index, int stepIndex, Step.Row row, String ownElements) {
     if (!row.elements().endsWith(ownElements)) {
       violations.addViolation(
           Anomaly.MISSED_OWN_WRITE, "%s does not end with [%s]".formatted(row, ownElements), index);

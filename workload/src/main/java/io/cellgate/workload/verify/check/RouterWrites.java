@@ -32,5 +32,4 @@ final class RouterWrites {
     }
     return -1;
   }
-
 }

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Event.Fault.class, name = "fault"),
   @JsonSubTypes.Type(value = Event.ClusterFailure.class, name = "cluster_failure")
 })
-public sealed interface Event permits Operation, SchemaRound, GuardEvent, Event.Fault, Event.ClusterFailure {
+public sealed interface Event
+    permits Operation, SchemaRound, GuardEvent, Event.Fault, Event.ClusterFailure {
   /**
    * An injected fault, from before its injection until its processes run again.
    *

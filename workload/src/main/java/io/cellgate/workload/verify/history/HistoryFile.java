@@ -91,7 +91,8 @@ public final class HistoryFile implements AutoCloseable {
       History history =
           new History(
               MAPPER.treeToValue(firstLine, FirstLine.class).header(),
-              new ArrayList<>(), new ArrayList<>(),
+              new ArrayList<>(),
+              new ArrayList<>(),
               new ArrayList<>(),
               new ArrayList<>(),
               new ArrayList<>());

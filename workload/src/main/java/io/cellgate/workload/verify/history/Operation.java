@@ -115,7 +115,8 @@ public record Operation(
   /** Returns whether it has only read, at a level and with statements that take no lock. */
   public boolean isLockFree() {
     return !steps.isEmpty()
-        && steps.stream().allMatch(step -> step.type() == Step.Type.READ || step.type() == Step.Type.COMMIT)
+        && steps.stream()
+            .allMatch(step -> step.type() == Step.Type.READ || step.type() == Step.Type.COMMIT)
         && (isolation != IsolationLevel.SERIALIZABLE || !kind.isOnPrimaries());
   }
 

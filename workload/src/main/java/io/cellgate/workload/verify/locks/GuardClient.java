@@ -40,7 +40,11 @@ final class GuardClient implements AutoCloseable {
   private int observedCount;
 
   GuardClient(
-      Target target, Recording recording, Subjects subjects, int routerIndex, RandomGenerator random) {
+      Target target,
+      Recording recording,
+      Subjects subjects,
+      int routerIndex,
+      RandomGenerator random) {
     this.target = target;
     this.recording = recording;
     this.tables = new GuardTables(recording.table().database());

@@ -22,7 +22,9 @@ public final class GuardWorkload {
   private static final int CLIENTS_PER_GUARD = 3;
   private static final int MAX_PAUSE_MILLIS = 600;
 
-  /** These guards run less often, so that payments get several entries and the queue stays short. */
+  /**
+   * These guards run less often, so that payments get several entries and the queue stays short.
+   */
   private static final int MAX_LONG_PAUSE_MILLIS = 3000;
 
   private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(2);

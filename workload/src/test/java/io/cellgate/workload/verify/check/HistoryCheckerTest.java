@@ -313,5 +313,4 @@ class HistoryCheckerTest {
     history.begin(Kind.LONG_SNAPSHOT).finish(Outcome.FAILED, 1412);
     history.assertAnomalies(UNDOCUMENTED_ERROR);
   }
-
 }

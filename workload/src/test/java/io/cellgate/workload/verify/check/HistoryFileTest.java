@@ -33,7 +33,9 @@ class HistoryFileTest {
     builder.addClusterFailure();
     History history = builder.build();
     history.guardEvents().add(new GuardedWrite.FinalEntries(List.of(3L)));
-    history.guardEvents().add(GuardCheckerTest.createWrite(Guard.NOWAIT, 3, 0, Operation.Outcome.UNKNOWN));
+    history
+        .guardEvents()
+        .add(GuardCheckerTest.createWrite(Guard.NOWAIT, 3, 0, Operation.Outcome.UNKNOWN));
     Path file = directory.resolve("history.jsonl.gz");
     try (HistoryFile output = new HistoryFile(file, history.header())) {
       history.operations().forEach(output::appendOperation);

@@ -83,7 +83,8 @@ class IsolationLevelsTest {
     begin(level).append(X, 1).append(Y, 1).finish(Outcome.UNKNOWN, 9004);
     reader.read(Y, 1).read(X, 1).commit();
     history.beginFinalRead().read(X, 1).read(Y, 1).commit();
-    assertAnomaliesIf(level != READ_COMMITTED, FRACTURED_READ, NON_REPEATABLE_READ, DEPENDENCY_CYCLE);
+    assertAnomaliesIf(
+        level != READ_COMMITTED, FRACTURED_READ, NON_REPEATABLE_READ, DEPENDENCY_CYCLE);
   }
 
   @ParameterizedTest
