@@ -139,7 +139,7 @@ final class Authenticator {
       packets.beginPacket().writeBytes(FAST_AUTH_SUCCESS);
       packets.endPacket();
     }
-    connection.setProgramName(login.programName());
+    connection.identifyClient(login.attributes());
     connection.getHandler().logIn(login.user(), login.database(), login.collationId());
   }
 

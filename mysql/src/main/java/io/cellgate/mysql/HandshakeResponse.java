@@ -1,5 +1,7 @@
 package io.cellgate.mysql;
 
+import java.util.HashMap;
+import java.util.Map;
 import static io.cellgate.mysql.Capabilities.contains;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -10,7 +12,7 @@ import io.cellgate.core.error.DatabaseException;
  *
  * @param database empty if the client names none
  * @param collationId 0 if the client names none
- * @param programName the connection attribute {@code program_name}, or empty
+ * @param attributes the connection attributes that name the client
  */
 record HandshakeResponse(
     String user,
@@ -18,7 +20,9 @@ record HandshakeResponse(
     String database,
     int collationId,
     String authPlugin,
-    String programName) {
+    Map<String, String> attributes) {
+  static final String PROGRAM_NAME = "program_name";
+  static final String LIBRARY_NAME = "_client_name";
   static final String SHA256_PLUGIN = "caching_sha2_password";
   static final String SHA1_PLUGIN = "mysql_native_password";
 
@@ -37,7 +41,7 @@ record HandshakeResponse(
         database,
         collationId,
         readPlugin(reader, capabilities),
-        readProgramName(reader, capabilities));
+        readAttributes(reader, capabilities));
   }
 
   static HandshakeResponse readChangeUser(PayloadReader reader, int capabilities) {
@@ -46,26 +50,27 @@ record HandshakeResponse(
     String database = reader.readTerminatedString();
     int collationId = reader.hasRemaining() ? (int) reader.readInteger(2) : 0;
     return new HandshakeResponse(
-        user, authResponse, database, collationId, readPlugin(reader, capabilities), "");
+        user, authResponse, database, collationId, readPlugin(reader, capabilities), Map.of());
   }
 
   /** Like MySQL, this does not refuse a login because its attributes are malformed. */
-  private static String readProgramName(PayloadReader reader, int capabilities) {
+  private static Map<String, String> readAttributes(PayloadReader reader, int capabilities) {
     if (!contains(capabilities, Capabilities.CONNECT_ATTRIBUTES) || !reader.hasRemaining()) {
-      return "";
+      return Map.of();
     }
     try {
-      PayloadReader attributes = new PayloadReader(reader.readLengthEncodedBytes());
-      while (attributes.hasRemaining()) {
-        String name = new String(attributes.readLengthEncodedBytes(), UTF_8);
-        byte[] value = attributes.readLengthEncodedBytes();
-        if (name.equals("program_name")) {
-          return new String(value, UTF_8);
+      Map<String, String> attributes = new HashMap<>();
+      PayloadReader pairs = new PayloadReader(reader.readLengthEncodedBytes());
+      while (pairs.hasRemaining()) {
+        String name = new String(pairs.readLengthEncodedBytes(), UTF_8);
+        byte[] value = pairs.readLengthEncodedBytes();
+        if (name.equals(PROGRAM_NAME) || name.equals(LIBRARY_NAME)) {
+          attributes.put(name, new String(value, UTF_8));
         }
       }
-      return "";
+      return attributes;
     } catch (DatabaseException _) {
-      return "";
+      return Map.of();
     }
   }
 

@@ -1,5 +1,6 @@
 package io.cellgate.mysql;
 
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.error.DatabaseException;
@@ -58,6 +59,7 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
   private boolean isDisconnected;
 
   private boolean isDumpProgram;
+  private boolean usesMariaDbLibrary;
   private Cancellable loginTimeout = Cancellable.NONE;
   private Cancellable writeTimeout = Cancellable.NONE;
   private Cancellable idleCheck = Cancellable.NONE;
@@ -254,7 +256,13 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
     return isDumpProgram;
   }
 
-  void setProgramName(String name) {
+  public boolean isMariaDbDumpProgram() {
+    return isDumpProgram && usesMariaDbLibrary;
+  }
+
+  void identifyClient(Map<String, String> attributes) {
+    String name = attributes.getOrDefault(HandshakeResponse.PROGRAM_NAME, "");
+    usesMariaDbLibrary = "libmariadb".equals(attributes.get(HandshakeResponse.LIBRARY_NAME));
     isDumpProgram = name.equals("mysqldump") || name.equals("mariadb-dump");
   }
 

@@ -1,5 +1,7 @@
 package io.cellgate.router.session;
 
+import io.cellgate.sql.parser.Parser;
+import io.cellgate.sql.ast.ShowStatement;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.Cancellable;
@@ -24,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs each kind of statement for one connection. */
 final class StatementDispatcher {
+  private static final Statement SHOW_USER_DATABASES =
+      Parser.parse("SHOW DATABASES WHERE `Database` <> 'mysql'").statement();
+
   private final SessionState state;
   private final TransactionState transaction;
   private final Responder responder;
@@ -66,6 +71,8 @@ final class StatementDispatcher {
             new AutoIncrementStatements(state, responder)
                 .rewriteMetadataQuery(
                     query, template.getDatabase(), select -> queries.run(select, parameters));
+        case ShowStatement show when omitsSystemDatabase(show) ->
+            queries.run(StatementTemplate.of(SHOW_USER_DATABASES), parameters);
         default -> queries.run(template, parameters);
       }
     });
@@ -245,6 +252,13 @@ final class StatementDispatcher {
           "LOCK TABLES; use SELECT ... FOR UPDATE, or START TRANSACTION WITH CONSISTENT SNAPSHOT");
     }
     commitAndRun(() -> runAndSendOk(() -> state.isLoadingTable = true));
+  }
+
+  /** mariadb-dump fails if the database that mysqldump needs lacks MariaDB's log tables. */
+  private boolean omitsSystemDatabase(ShowStatement show) {
+    return show.subject() == ShowStatement.Subject.DATABASES
+        && state.connection.isMariaDbDumpProgram()
+        && state.getCatalog().isVirtual(Catalog.SYSTEM_DATABASE.name());
   }
 
   /** Such a statement could rely on the exclusion that {@link #lockTables} does not give. */
