@@ -34,3 +34,7 @@ generated ids and duplicates, but `LAST_INSERT_ID()` would differ. The router th
 
 **Found by the comparison with MySQL:** an internal error when a later row of an INSERT with explicit ids was invalid; warning 1048 is given
 once per column; 1364 comes after the row's own errors; `SHOW CREATE TABLE` read a counter older than the router's own reset.
+Also, an explicit id that was not inserted raised the ids generated after it. After these fixes, seeds 55 to 174 agreed in 9,547 writes, of which
+290 were refused with 1235.
+
+**Left as it is:** a failed multi-row `UPDATE` of the id does not use up the ids of its earlier rows, as MySQL's does. No row had them.

@@ -4,6 +4,8 @@
 
 It exits with 0 and no tables unless `SHOW DATABASES` lists `mysql`. Storing such a database would need a migration, so it is only listed.
 
+`mariadb-dump --all-databases` then failed, because it expects its log tables in that database. So it is not listed to that program.
+
 ## Dumps without `--single-transaction`
 
 The default options failed at `LOCK TABLES ... READ`, and `--skip-lock-tables` read each table at its own cut.

@@ -1,11 +1,11 @@
 package io.cellgate.mysql;
 
-import java.util.HashMap;
-import java.util.Map;
 import static io.cellgate.mysql.Capabilities.contains;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cellgate.core.error.DatabaseException;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * The credentials in a handshake response or a COM_CHANGE_USER.

@@ -138,7 +138,8 @@ class DumpIT {
 
       byte[] dump = new Server(own.getPort("b"), own.getPassword()).createDump("--all-databases");
 
-      byte[] mariaDbDump = first.runProgram(ExternalProgram.MARIADB_DUMP, new byte[0], "--all-databases");
+      byte[] mariaDbDump =
+          first.runProgram(ExternalProgram.MARIADB_DUMP, new byte[0], "--all-databases");
       assertThat(new String(mariaDbDump, UTF_8)).contains("INSERT INTO `orders`");
       first.runScript("DROP DATABASE shop");
       first.restoreDump(dump);

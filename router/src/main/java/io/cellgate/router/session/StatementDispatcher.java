@@ -1,7 +1,5 @@
 package io.cellgate.router.session;
 
-import io.cellgate.sql.parser.Parser;
-import io.cellgate.sql.ast.ShowStatement;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.Cancellable;
@@ -11,11 +9,13 @@ import io.cellgate.sql.ast.AccessLevel;
 import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.ast.Select;
 import io.cellgate.sql.ast.SessionStatement;
+import io.cellgate.sql.ast.ShowStatement;
 import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.catalog.Account;
 import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.DdlExecutor;
 import io.cellgate.sql.metadata.MetadataQueries;
+import io.cellgate.sql.parser.Parser;
 import io.cellgate.sql.type.Numbers;
 import io.cellgate.sql.type.ValueBudget;
 import java.util.List;
