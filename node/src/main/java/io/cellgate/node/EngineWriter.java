@@ -1,7 +1,10 @@
 package io.cellgate.node;
 
+import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.node.primary.PrimaryTerm;
+import io.cellgate.node.service.MemoryBudget;
 import io.cellgate.node.service.NodeContext;
+import io.cellgate.node.service.SliceQueue;
 import io.cellgate.node.state.ShardState;
 import io.cellgate.node.state.StateTransfer;
 import io.cellgate.replication.EntryId;
@@ -22,33 +25,47 @@ final class EngineWriter {
   /** Evicting in steps this far apart merges the writes to hot keys and spares an idle node. */
   private static final int EVICTIONS_PER_HISTORY = 8;
 
-  /** An eviction larger than this many full log entries is written off the event loop. */
-  private static final int MAX_INLINE_ENTRIES = 4;
+  /** A larger eviction is written off the event loop. This is about 100 small rows. */
+  private static final int MAX_INLINE_BYTES = 32 << 10;
 
-  private static final long MAX_UNFLUSHED_LOG_BYTES = 256 << 20;
+  /** An engine that has received only empty entries is flushed this many times less often. */
+  private static final int IDLE_FLUSH_FACTOR = 5;
+
+  /** The fractions of its multiples are evenly spread, however many there are. */
+  private static final double GOLDEN_RATIO = 1.618033988749895;
 
   private final NodeContext context;
   private final Engine engine;
   private final LongSupplier evictionLimit;
   private final StateTransfer transfer;
+  private final SliceQueue queue;
+  private final MemoryBudget.Account unflushedLog;
   private long evictionTarget;
   private boolean evicting;
   private boolean flushing;
   private long lastFlushNanoTime;
-  private long unflushedLogBytes;
 
   /** While memory allows, no history above {@code evictionLimit} is evicted. */
   EngineWriter(
-      NodeContext context, Engine engine, StateTransfer transfer, LongSupplier evictionLimit) {
+      NodeContext context,
+      Engine engine,
+      StateTransfer transfer,
+      SliceQueue queue,
+      LongSupplier evictionLimit) {
+    this.queue = queue;
     this.transfer = transfer;
     this.evictionLimit = evictionLimit;
     this.context = context;
     this.engine = engine;
-    this.lastFlushNanoTime = context.loop().nanoTime();
+    this.unflushedLog = context.loop().openAccount(context.loop().getBudgets().unflushedLog());
+    // The replicas of a node start together, and must not flush together.
+    double phase = context.spec().shard() * GOLDEN_RATIO % 1;
+    this.lastFlushNanoTime =
+        context.loop().nanoTime() - (long) (phase * context.limits().flushIntervalNanos());
   }
 
   void recordApplied(LogEntry entry) {
-    unflushedLogBytes += entry.payload().length;
+    unflushedLog.setUsedBytes(unflushedLog.getUsedBytes() + entry.payload().length);
   }
 
   /** Evicts the history that no read needs, sparing the snapshots that {@code primary} has open. */
@@ -56,9 +73,9 @@ final class EngineWriter {
     NodeLimits limits = context.limits();
     VersionStore versions = context.state().getVersions();
     long closedPosition = context.state().getClosedPosition();
-    boolean hasSpareMemory = versions.getMemoryBytes() < limits.historyBytes() / 2;
+    boolean hasSpareMemory = versions.getMemoryBytes() < context.historyMemory().getLimitBytes(0.5);
     evictionTarget = getHistoryStart();
-    if (versions.getMemoryBytes() < limits.historyBytes() * 3 / 4) {
+    if (versions.getMemoryBytes() < context.historyMemory().getLimitBytes(0.75)) {
       evictionTarget = Math.min(evictionTarget, evictionLimit.getAsLong());
     }
     if (primary != null && hasSpareMemory) {
@@ -66,10 +83,11 @@ final class EngineWriter {
           Math.max(versions.getFloorPosition(), closedPosition - limits.maxPinnedHistoryNanos());
       evictionTarget = Math.min(evictionTarget, primary.findOldestSnapshot(lowestPinned));
     }
+    // Without versions, an eviction only advances the engine's last entry.
+    long stepNanos =
+        limits.historyNanos() / (versions.getMemoryBytes() == 0 ? 1 : EVICTIONS_PER_HISTORY);
     if (!evicting
-        && (!hasSpareMemory
-            || evictionTarget - versions.getFloorPosition()
-                > limits.historyNanos() / EVICTIONS_PER_HISTORY)) {
+        && (!hasSpareMemory || evictionTarget - versions.getFloorPosition() > stepNanos)) {
       evictStep();
     }
   }
@@ -77,7 +95,7 @@ final class EngineWriter {
   private void evictStep() {
     evicting = evictThrough(evictionTarget);
     if (evicting) {
-      context.loop().executeAfterIo(this::evictStep);
+      queue.enqueue(context.loop().guardTask(this::evictStep));
     }
   }
 
@@ -93,7 +111,7 @@ final class EngineWriter {
     if (eviction == null) {
       return false;
     }
-    if (eviction.getMemoryBytes() <= (long) MAX_INLINE_ENTRIES * context.limits().maxEntryBytes()) {
+    if (eviction.getMemoryBytes() <= Math.min(MAX_INLINE_BYTES, context.limits().maxEntryBytes())) {
       versions.finishEviction(eviction, eviction.tryWrite());
       return versions.releaseStored();
     }
@@ -113,7 +131,7 @@ final class EngineWriter {
   /** Returns whether history that should have left memory fills it, so that applying must wait. */
   boolean isBacklogged() {
     VersionStore versions = context.state().getVersions();
-    return versions.getMemoryBytes() > context.limits().historyBytes()
+    return versions.getMemoryBytes() > context.historyMemory().getLimitBytes(1)
         && versions.hasChangeThrough(getHistoryStart());
   }
 
@@ -127,15 +145,20 @@ final class EngineWriter {
   }
 
   void flushIfDue() {
-    long now = context.loop().nanoTime();
-    if (flushing
-        || (now - lastFlushNanoTime < context.limits().flushIntervalNanos()
-            && unflushedLogBytes < MAX_UNFLUSHED_LOG_BYTES)) {
-      return;
+    long unflushedBytes = unflushedLog.getUsedBytes();
+    long intervalNanos =
+        context.limits().flushIntervalNanos() * (unflushedBytes == 0 ? IDLE_FLUSH_FACTOR : 1);
+    if (!flushing
+        && (context.loop().nanoTime() - lastFlushNanoTime >= intervalNanos
+            || unflushedBytes >= unflushedLog.getLimitBytes(1))) {
+      flushing = true;
+      context.loop().acquirePermit(context.loop().getBudgets().flushes(), this::startFlush);
     }
-    flushing = true;
-    lastFlushNanoTime = now;
-    unflushedLogBytes = 0;
+  }
+
+  private void startFlush(Cancellable permit) {
+    lastFlushNanoTime = context.loop().nanoTime();
+    unflushedLog.setUsedBytes(0);
     EntryId stored = ShardState.readStoredEntry(engine);
     context
         .loop()
@@ -143,6 +166,7 @@ final class EngineWriter {
             this::tryFlush,
             flushed -> {
               flushing = false;
+              permit.cancel();
               if (flushed) {
                 context.log().compactThrough(stored);
               }

@@ -1,5 +1,6 @@
 package io.cellgate.node;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cellgate.core.position.PositionClock;
@@ -9,18 +10,25 @@ import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.shard.ShardProgram;
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.core.topology.Topology;
-import io.cellgate.node.primary.PrimaryQueue;
 import io.cellgate.node.read.ReadQueue;
+import io.cellgate.node.service.NodeBudgets;
 import io.cellgate.node.service.ProgramRunner;
-import io.cellgate.node.service.RequestMemory;
+import io.cellgate.node.service.ReplicaScope;
+import io.cellgate.node.service.SliceQueue;
 import io.cellgate.replication.ReplicatedLog;
 import io.cellgate.storage.Engine;
+import io.cellgate.storage.EngineCorruptedException;
+import io.cellgate.storage.RowCache;
 import io.cellgate.transport.Network;
 import io.cellgate.transport.Service;
 import io.cellgate.transport.multiplex.Multiplexer;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /** Hosts replicas of any number of shards on one event loop, with shared queues and connections. */
@@ -31,6 +39,11 @@ public final class Node {
   private final Map<String, Replica> replicasById = new LinkedHashMap<>();
   private final Multiplexer multiplexer;
   private final NodeResources resources;
+  private final Map<String, Multiplexer.Endpoint> endpointsById = new HashMap<>();
+  private BiConsumer<ReplicaSpec, EngineCorruptedException> corruptionHandler =
+      (_, error) -> {
+        throw error;
+      };
 
   public Node(
       Topology topology,
@@ -49,8 +62,10 @@ public final class Node {
             clock,
             new ProgramRunner(decoder),
             new ReadQueue(loop, id, counters),
-            new PrimaryQueue(loop),
-            new RequestMemory(limits.historyBytes()),
+            new SliceQueue(loop),
+            new SliceQueue(loop),
+            new RowCache(limits.historyBytes()),
+            NodeBudgets.create(limits.historyBytes(), loop.nanoTime()),
             new NodeReporter(loop, clock),
             new CoalescedTimer(
                 loop,
@@ -65,11 +80,32 @@ public final class Node {
   /** Starts the replica {@code spec}. {@code createLogFactory} receives its view of the network. */
   public Replica startReplica(
       ReplicaSpec spec, Engine engine, Function<Network, ReplicatedLog.Factory> createLogFactory) {
-    Network endpoint = multiplexer.openEndpoint(spec.id());
+    Multiplexer.Endpoint endpoint = multiplexer.openEndpoint(spec.id());
+    ReplicaScope scope =
+        new ReplicaScope(
+            resources.loop(), resources.budgets(), error -> corruptionHandler.accept(spec, error));
     Replica replica =
-        new Replica(resources, spec, endpoint, engine, createLogFactory.apply(endpoint));
+        new Replica(resources, scope, spec, endpoint, engine, createLogFactory.apply(endpoint));
     replicasById.put(spec.id(), replica);
+    endpointsById.put(spec.id(), endpoint);
     return replica;
+  }
+
+  /**
+   * Sets what happens once a replica has found its engine corrupted and runs no more code. {@code
+   * handler} must stop it. The default is to fail the event loop.
+   */
+  public void setCorruptionHandler(BiConsumer<ReplicaSpec, EngineCorruptedException> handler) {
+    corruptionHandler = handler;
+  }
+
+  /**
+   * Stops the running replica {@code id} and closes its channels, while the others keep serving.
+   * {@code onStopped} runs once its engine can be closed.
+   */
+  public void stopReplica(String id, Runnable onStopped) {
+    requireNonNull(replicasById.remove(id), id).stop(onStopped);
+    requireNonNull(endpointsById.remove(id), id).close();
   }
 
   /** Returns the running replicas by id, in the order in which they started. */
@@ -78,7 +114,28 @@ public final class Node {
   }
 
   private void runMaintenance() {
-    replicasById.values().forEach(Replica::runMaintenance);
+    replicasById.values().forEach(Replica::scheduleMaintenance);
+    limitTransactionMemory();
     resources.reporter().reportIfOverdue();
+  }
+
+  /** Rolls back open transactions until the rest fit, beginning with the shard that holds most. */
+  private void limitTransactionMemory() {
+    long excessBytes = -resources.limits().getOpenTransactionBytes();
+    for (Replica replica : replicasById.values()) {
+      excessBytes += replica.getTransactionBytes();
+    }
+    if (excessBytes <= 0) {
+      return;
+    }
+    List<Replica> bySize =
+        replicasById.values().stream()
+            .sorted(Comparator.comparingLong(Replica::getTransactionBytes))
+            .toList();
+    for (Replica replica : bySize.reversed()) {
+      long usedBytes = replica.getTransactionBytes();
+      replica.abortLargestTransactions(excessBytes);
+      excessBytes -= usedBytes;
+    }
   }
 }

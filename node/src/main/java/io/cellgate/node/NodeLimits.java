@@ -8,13 +8,15 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  *
  * @param historyNanos how far below its closed position a replica can read
  * @param maxPinnedHistoryNanos how far open read-write transactions can extend that on a primary
- * @param historyBytes recent versions in memory; above it bulk writes wait, above twice it all do.
- *     The row cache and the unanswered requests may each use as much again
+ * @param historyBytes recent versions in memory, of all replicas; above it bulk writes wait, above
+ *     twice it all do. The row cache, the unanswered requests and the open transactions may each
+ *     use as much again
  * @param maxTransactionBytes one transaction's writes and locks on this shard, as held in memory
  * @param maxEntryBytes a larger commit or PREPARE is logged as several entries
  * @param outcomeRetentionNanos the least time for which a commit's outcome can be asked for
  * @param inDoubtTimeoutNanos how long a participant waits for RESOLVE before it asks the others
- * @param flushIntervalNanos how often the engine is flushed, which lets the log be truncated
+ * @param flushIntervalNanos how often an engine with new rows is flushed, which lets the log be
+ *     truncated
  * @param cutChunkBytes the unit in which a retained snapshot is copied. One is in flight, so 1 MiB
  *     allows 13 MB/s across an 80 ms round trip
  */
@@ -30,6 +32,11 @@ public record NodeLimits(
     long inDoubtTimeoutNanos,
     long flushIntervalNanos,
     int cutChunkBytes) {
+
+  /** Returns the limit on the open transactions of all primaries of the node. */
+  long getOpenTransactionBytes() {
+    return Math.max(historyBytes, 2 * maxTransactionBytes);
+  }
 
   /** Returns the defaults for a process whose heap can grow to {@code maxHeapBytes}. */
   public static NodeLimits createDefault(long maxHeapBytes) {

@@ -54,6 +54,8 @@ final class NodeReporter {
   }
 
   void addReplica(int topologyIndex, Supplier<ReplicaReport> createReport) {
+    // A replica that starts again replaces its predecessor.
+    sources.removeIf(source -> source.topologyIndex == topologyIndex);
     sources.add(new Source(topologyIndex, createReport));
   }
 

@@ -5,10 +5,11 @@ import io.cellgate.core.runtime.CoalescedTimer;
 import io.cellgate.core.runtime.Counters;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.topology.Topology;
-import io.cellgate.node.primary.PrimaryQueue;
 import io.cellgate.node.read.ReadQueue;
+import io.cellgate.node.service.NodeBudgets;
 import io.cellgate.node.service.ProgramRunner;
-import io.cellgate.node.service.RequestMemory;
+import io.cellgate.node.service.SliceQueue;
+import io.cellgate.storage.RowCache;
 
 /** What all replicas of a node share, so that no cost or limit multiplies by their number. */
 record NodeResources(
@@ -17,8 +18,10 @@ record NodeResources(
     PositionClock clock,
     ProgramRunner programs,
     ReadQueue readQueue,
-    PrimaryQueue primaryQueue,
-    RequestMemory requestMemory,
+    SliceQueue primaryQueue,
+    SliceQueue applyQueue,
+    RowCache rowCache,
+    NodeBudgets budgets,
     NodeReporter reporter,
     CoalescedTimer maintenanceTimer,
     NodeLimits limits,

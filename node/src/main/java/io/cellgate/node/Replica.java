@@ -1,22 +1,22 @@
 package io.cellgate.node;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.position.PositionClock;
 import io.cellgate.core.runtime.CoalescedTimer;
-import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.core.topology.Topology;
-import io.cellgate.node.primary.PrimaryQueue;
 import io.cellgate.node.primary.PrimaryTerm;
 import io.cellgate.node.read.ReadService;
 import io.cellgate.node.read.RetainedSnapshots;
 import io.cellgate.node.read.SnapshotReads;
 import io.cellgate.node.service.Call;
 import io.cellgate.node.service.NodeContext;
+import io.cellgate.node.service.ReplicaScope;
 import io.cellgate.node.service.RequestMemory;
+import io.cellgate.node.service.SliceQueue;
 import io.cellgate.node.state.ShardState;
 import io.cellgate.node.state.StateTransfer;
 import io.cellgate.replication.LogEntry;
@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * One replica of one shard: applies the log, and serves reads and transactions, on one event loop.
  */
 public final class Replica {
-  private static final long APPLY_SLICE_NANOS = MILLISECONDS.toNanos(2);
+  private static final long APPLY_SLICE_NANOS = MICROSECONDS.toNanos(250);
   private static final int MAX_ENTRIES_PER_SLICE = 1024;
 
   /**
@@ -50,7 +50,7 @@ public final class Replica {
 
   private final Topology topology;
   private final Network network;
-  private final EventLoop loop;
+  private final ReplicaScope loop;
   private final ShardState state;
   private final StateTransfer transfer;
   private final ReplicatedLog log;
@@ -60,7 +60,10 @@ public final class Replica {
   private final EngineWriter engineWriter;
   private final NodeReporter reporter;
   private final RequestMemory requestMemory;
-  private final PrimaryQueue primaryQueue;
+  private final SliceQueue primaryQueue;
+  private final SliceQueue applyQueue;
+  private final Runnable applyTask;
+  private final Runnable maintenanceTask;
   private final CoalescedTimer maintenanceTimer;
   private @Nullable PrimaryTerm primary;
 
@@ -68,38 +71,53 @@ public final class Replica {
   private long firstIndexOfTerm = NOT_ELECTED;
 
   private boolean applyScheduled;
+  private boolean maintenanceScheduled;
   private long applyDelayNanos;
   private boolean draining;
   private int laggingRunCount;
 
   Replica(
       NodeResources node,
+      ReplicaScope scope,
       ReplicaSpec spec,
-      Network network,
+      Network endpoint,
       Engine engine,
       ReplicatedLog.Factory logFactory) {
     PositionClock clock = node.clock();
     NodeLimits limits = node.limits();
     this.topology = node.topology();
-    this.network = network;
-    this.loop = node.loop();
-    this.state = new ShardState(engine, limits.historyBytes());
+    this.network = scope.guardNetwork(endpoint);
+    this.loop = scope;
+    this.applyQueue = node.applyQueue();
+    this.applyTask = scope.guardTask(this::applySlice);
+    this.maintenanceTask = scope.guardTask(this::runMaintenance);
+    this.state = new ShardState(engine, node.rowCache());
     clock.observe(state.getClosedPosition());
     state.getProofs().trackMissedTime(clock);
     this.transfer = new StateTransfer(loop, engine, state, this::scheduleApply);
     this.log = logFactory.start(new LogListener(), transfer, state.getApplied());
     this.context =
-        new NodeContext(spec, loop, clock, log, state, node.programs(), limits, node.counters());
+        new NodeContext(
+            spec,
+            loop,
+            clock,
+            log,
+            state,
+            scope.openAccount(node.budgets().history()),
+            node.programs(),
+            limits,
+            node.counters());
     RetainedSnapshots retainedSnapshots = new RetainedSnapshots(context, engine);
     this.reads = new ReadService(context, node.readQueue(), retainedSnapshots);
     this.snapshotReads =
         new SnapshotReads(
             context, retainedSnapshots, reads, engine, topology.getReplicas(spec.shard()), network);
     this.engineWriter =
-        new EngineWriter(context, engine, transfer, retainedSnapshots::getEvictionLimit);
+        new EngineWriter(
+            context, engine, transfer, applyQueue, retainedSnapshots::getEvictionLimit);
     this.reporter = node.reporter();
     this.primaryQueue = node.primaryQueue();
-    this.requestMemory = node.requestMemory();
+    this.requestMemory = new RequestMemory(scope.openAccount(node.budgets().requests()));
     this.maintenanceTimer = node.maintenanceTimer();
     reporter.addReplica(topology.getReplicas().indexOf(spec), this::createReport);
     network.listen(Service.SHARD, RequestHandler::new);
@@ -156,6 +174,24 @@ public final class Replica {
     log.acceptDataLoss();
   }
 
+  /** Ends all work, and runs {@code onStopped} once the engine can be closed. */
+  void stop(Runnable onStopped) {
+    reporter.addReplica(topology.getReplicas().indexOf(context.spec()), () -> ReplicaReport.DOWN);
+    loop.stop(onStopped);
+  }
+
+  long getTransactionBytes() {
+    return primary == null ? 0 : primary.getTransactionBytes();
+  }
+
+  void abortLargestTransactions(long excessBytes) {
+    loop.runTask(() -> {
+      if (primary != null) {
+        primary.abortLargestTransactions(excessBytes);
+      }
+    });
+  }
+
   private ReplicaReport createReport() {
     return new ReplicaReport(
         !draining && reads.isReadable(),
@@ -169,13 +205,13 @@ public final class Replica {
   private void scheduleApply() {
     if (!applyScheduled) {
       applyScheduled = true;
-      loop.execute(this::applySlice);
+      applyQueue.enqueue(applyTask);
     }
   }
 
   private void continueApplyLater() {
     applyScheduled = true;
-    loop.executeAfterIo(this::applySlice);
+    loop.executeAfterIo(() -> applyQueue.enqueue(applyTask));
   }
 
   private void applySlice() {
@@ -198,7 +234,16 @@ public final class Replica {
       reads.onProgress();
       reporter.reportProgress();
     }
+    recordHistoryMemory();
     maintenanceTimer.runIfDue();
+  }
+
+  private void recordHistoryMemory() {
+    context
+        .historyMemory()
+        .setUsedBytes(
+            state.getVersions().getMemoryBytes()
+                + (primary == null ? 0 : primary.getUnappliedBytes()));
   }
 
   private boolean applyNextEntry() {
@@ -234,7 +279,16 @@ public final class Replica {
     return unfinished != null ? unfinished : log.getCommittedEntry(state.getApplied().index() + 1);
   }
 
-  void runMaintenance() {
+  void scheduleMaintenance() {
+    if (!maintenanceScheduled) {
+      maintenanceScheduled = true;
+      applyQueue.enqueue(maintenanceTask);
+    }
+  }
+
+  private void runMaintenance() {
+    maintenanceScheduled = false;
+    recordHistoryMemory();
     if (!transfer.isInstalling()) {
       engineWriter.evictHistory(primary);
       engineWriter.flushIfDue();
@@ -289,7 +343,7 @@ public final class Replica {
       PrimaryTerm ended = primary;
       primary = null;
       if (ended != null) {
-        ended.onDeposed();
+        loop.runTask(ended::onDeposed);
       }
     }
 
@@ -334,7 +388,7 @@ public final class Replica {
         case Request.InDoubt _ ->
             call.fail(ClusterError.INTERNAL, "InDoubt is a request to a router, not to a node");
         case Request.ForPrimary request ->
-            primaryQueue.submit(() -> handleAsPrimary(call, request));
+            primaryQueue.submit(loop.guardTask(() -> handleAsPrimary(call, request)));
       }
     }
 
@@ -349,11 +403,12 @@ public final class Replica {
     @Override
     public void onClose() {
       // Behind the connection's queued requests, whose transactions it must end too.
-      primaryQueue.submit(() -> {
-        if (primary != null) {
-          primary.onConnectionClosed(connection);
-        }
-      });
+      primaryQueue.submit(
+          loop.guardTask(() -> {
+            if (primary != null) {
+              primary.onConnectionClosed(connection);
+            }
+          }));
     }
 
     @Override

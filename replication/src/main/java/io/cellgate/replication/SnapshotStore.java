@@ -23,6 +23,13 @@ public interface SnapshotStore {
 
   /** An image that is being received. One operation is outstanding at a time. */
   interface Sink {
+    /**
+     * Runs {@code onReady} once the node has room for this transfer, unless it is aborted first.
+     */
+    default void waitUntilReady(Runnable onReady) {
+      onReady.run();
+    }
+
     /** Passes false to {@code onResult} if the disk is full. The caller must then abort. */
     void writeChunk(byte[] chunk, Consumer<Boolean> onResult);
 

@@ -16,8 +16,6 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.rocksdb.Cache;
-import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,25 +29,21 @@ final class RocksCheckpoints implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RocksCheckpoints.class);
   private static final String DESCRIPTION_FILE = "DESCRIPTION";
 
-  /** Separate from the engine's cache, so that no checkpoint evicts the blocks of point reads. */
-  private static final long CACHE_BYTES = 8 << 20;
-
-  /** Each open table holds a descriptor and its top-level index. */
-  private static final int MAX_OPEN_FILES = 32;
-
-  /** The write buffer of an empty checkpoint, which sets the size and number of its files. */
-  private static final long WRITE_BUFFER_BYTES = 16 << 20;
-
   private final Path root;
   private final Executor disposalExecutor;
   private final OpenHandles handles;
   private final Supplier<Path> activePath;
-  private final Cache cache = new LRUCache(CACHE_BYTES, 0);
+  private final EngineResources resources;
   private final Set<RocksCheckpoint> openCheckpoints = ConcurrentHashMap.newKeySet();
 
   /** {@code activePath} returns the directory of the engine's active generation. */
   RocksCheckpoints(
-      Path root, Executor disposalExecutor, OpenHandles handles, Supplier<Path> activePath) {
+      Path root,
+      EngineResources resources,
+      Executor disposalExecutor,
+      OpenHandles handles,
+      Supplier<Path> activePath) {
+    this.resources = resources;
     this.handles = handles;
     this.root = root;
     this.disposalExecutor = disposalExecutor;
@@ -59,7 +53,7 @@ final class RocksCheckpoints implements AutoCloseable {
   Checkpoint create(RocksDatabase source) {
     return createDirectory(path -> {
       source.linkFiles(path);
-      return new RocksCheckpoint(path, new byte[0], createOptions());
+      return new RocksCheckpoint(path, new byte[0], resources.createCheckpointOptions());
     });
   }
 
@@ -69,16 +63,11 @@ final class RocksCheckpoints implements AutoCloseable {
         new RocksCheckpoint(
             path,
             new byte[0],
-            createOptions()
+            resources
+                .createCheckpointOptions()
                 .setCreateIfMissing(true)
                 .setDisableAutoCompactions(false)
-                .setWriteBufferSize(WRITE_BUFFER_BYTES)));
-  }
-
-  private Options createOptions() {
-    return RocksOptions.create(cache, CACHE_BYTES)
-        .setDisableAutoCompactions(true)
-        .setMaxOpenFiles(MAX_OPEN_FILES);
+                .setWriteBufferSize(RocksOptions.BULK_WRITE_BUFFER_BYTES)));
   }
 
   private Checkpoint createDirectory(Function<Path, Checkpoint> createCheckpoint) {
@@ -103,7 +92,9 @@ final class RocksCheckpoints implements AutoCloseable {
       try {
         var _ =
             new RocksCheckpoint(
-                path, Files.readAllBytes(path.resolve(DESCRIPTION_FILE)), createOptions());
+                path,
+                Files.readAllBytes(path.resolve(DESCRIPTION_FILE)),
+                resources.createCheckpointOptions());
       } catch (IOException | UncheckedIOException | EngineCorruptedException e) {
         LOGGER.warn(
             "Deleting the checkpoint {}, which is incomplete or corrupted: {}", path, e.toString());
@@ -124,7 +115,6 @@ final class RocksCheckpoints implements AutoCloseable {
         checkpoint.state.release();
       }
     }
-    cache.close();
   }
 
   private static List<Path> listFiles(Path directory) throws IOException {

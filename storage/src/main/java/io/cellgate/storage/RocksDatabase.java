@@ -11,6 +11,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Options;
 import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
@@ -151,6 +152,15 @@ final class RocksDatabase implements KeyValueReader {
   void flush() {
     try (FlushOptions flushOptions = new FlushOptions().setWaitForFlush(true)) {
       database.flush(flushOptions);
+    } catch (RocksDBException e) {
+      throw translate(e);
+    }
+  }
+
+  void setWriteBufferBytes(long byteCount) {
+    try {
+      database.setOptions(
+          MutableColumnFamilyOptions.builder().setWriteBufferSize(byteCount).build());
     } catch (RocksDBException e) {
       throw translate(e);
     }

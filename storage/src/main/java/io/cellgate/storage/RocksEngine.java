@@ -8,15 +8,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Phaser;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.Cache;
-import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
-import org.rocksdb.RocksDB;
 
 /**
  * An {@link Engine} on RocksDB, without its write-ahead log. Every block read from disk has its
@@ -25,39 +20,28 @@ import org.rocksdb.RocksDB;
  */
 public final class RocksEngine implements Engine {
   private static final String CHECKPOINT_DIRECTORY = "checkpoints";
-  private static final int CACHE_SHARD_BITS = 1;
-  private static final double CACHE_INDEX_RATIO = 0.5;
 
   private final EngineDirectory directory;
-  private final long cacheBytes;
-  private final Cache cache;
+  private final EngineResources resources;
   private final OpenHandles handles = new OpenHandles();
   private final RocksCheckpoints checkpoints;
 
-  /** Closes and deletes generations off the event loop. It has a thread only while it is busy. */
-  private final ExecutorService disposalExecutor =
-      new ThreadPoolExecutor(
-          0,
-          1,
-          1,
-          TimeUnit.SECONDS,
-          new LinkedBlockingQueue<>(),
-          Thread.ofPlatform().name("engine-disposal").daemon().factory(),
-          (task, _) -> task.run());
+  /** Has a party for each unfinished disposal, and one for {@link #close}. */
+  private final Phaser disposals = new Phaser(1);
 
   /** Replaced only on the event loop, under this object's lock. Null once closed. */
   private volatile @Nullable RocksDatabase active;
 
   private long lastGeneration;
 
-  private RocksEngine(Path root, long cacheBytes) {
+  private RocksEngine(Path root, EngineResources resources) {
     this.directory = new EngineDirectory(root);
-    this.cacheBytes = cacheBytes;
-    this.cache = new LRUCache(cacheBytes, CACHE_SHARD_BITS, false, CACHE_INDEX_RATIO);
+    this.resources = resources;
     this.checkpoints =
         new RocksCheckpoints(
             root.resolve(CHECKPOINT_DIRECTORY),
-            disposalExecutor,
+            resources,
+            this::executeDisposal,
             handles,
             () -> getActive().getPath());
   }
@@ -65,15 +49,10 @@ public final class RocksEngine implements Engine {
   /**
    * Opens the engine in {@code root}, or creates an empty one. It blocks.
    *
-   * @param cacheBytes the block cache's size; write buffers use up to 75% of that in addition
    * @throws EngineCorruptedException if files are corrupted or missing; see {@link #destroy}
    */
-  public static RocksEngine open(Path root, long cacheBytes) {
-    if (cacheBytes <= 0) {
-      throw new IllegalArgumentException("cacheBytes must be positive, but is " + cacheBytes);
-    }
-    RocksDB.loadLibrary();
-    RocksEngine engine = new RocksEngine(root, cacheBytes);
+  public static RocksEngine open(Path root, EngineResources resources) {
+    RocksEngine engine = new RocksEngine(root, resources);
     try {
       Files.createDirectories(root);
       engine.openActiveGeneration();
@@ -105,19 +84,29 @@ public final class RocksEngine implements Engine {
       directory.requireManifest(lastGeneration);
     }
     // Opening takes RocksDB's file lock, so a second process deletes nothing below.
-    active = openGeneration(lastGeneration);
+    active = openGeneration(lastGeneration, resources.createEngineOptions());
     if (stored.isEmpty()) {
       directory.writeActiveGeneration(lastGeneration);
     }
     directory.deleteGenerationsExcept(lastGeneration);
   }
 
-  private RocksDatabase openGeneration(long generation) {
+  private RocksDatabase openGeneration(long generation, Options options) {
     return new RocksDatabase(
-        directory.getGenerationPath(generation),
-        RocksOptions.create(cache, cacheBytes).setCreateIfMissing(true),
-        disposalExecutor,
-        handles);
+        directory.getGenerationPath(generation), options, this::executeDisposal, handles);
+  }
+
+  private void executeDisposal(Runnable task) {
+    disposals.register();
+    resources
+        .getDisposalExecutor()
+        .execute(() -> {
+          try {
+            task.run();
+          } finally {
+            disposals.arriveAndDeregister();
+          }
+        });
   }
 
   private RocksDatabase getActive() {
@@ -211,8 +200,7 @@ public final class RocksEngine implements Engine {
       }
     }
     checkpoints.close();
-    disposalExecutor.close();
-    cache.close();
+    disposals.arriveAndAwaitAdvance();
   }
 
   /** Builds the next generation. Its lock orders an abort after an {@link #add} that is running. */
@@ -231,7 +219,11 @@ public final class RocksEngine implements Engine {
     /** Opens the database at first use, because opening syncs files. */
     private RocksDatabase getDatabase() {
       if (database == null) {
-        database = openGeneration(generation);
+        long bufferBytes =
+            Math.max(resources.getWriteBufferBytes(), RocksOptions.BULK_WRITE_BUFFER_BYTES);
+        database =
+            openGeneration(
+                generation, resources.createEngineOptions().setWriteBufferSize(bufferBytes));
       }
       return database;
     }
@@ -248,6 +240,8 @@ public final class RocksEngine implements Engine {
       if (aborted) {
         throw new IllegalStateException("The import of generation " + generation + " was aborted");
       }
+      // Before the flush, which creates the next write buffer.
+      getDatabase().setWriteBufferBytes(resources.getWriteBufferBytes());
       getDatabase().flush();
       mayBeActive = true;
       try {
@@ -274,7 +268,7 @@ public final class RocksEngine implements Engine {
     public void abort() {
       aborted = true;
       handles.removeHandle(this);
-      disposalExecutor.execute(this::discardGeneration);
+      executeDisposal(this::discardGeneration);
     }
 
     private synchronized void discardGeneration() {

@@ -13,8 +13,13 @@ import org.rocksdb.TablePropertiesCollectorFactory;
 
 /** RocksDB settings for point reads in a process that may be one of a thousand on its machine. */
 final class RocksOptions {
-  private static final long MIN_WRITE_BUFFER_BYTES = 2L << 20;
-  private static final long MAX_WRITE_BUFFER_BYTES = 64L << 20;
+  private static final long MIN_LEVEL_BASE_BYTES = 8 << 20;
+
+  /**
+   * The write buffer for keys that arrive in order, which sets the size and number of the files.
+   */
+  static final long BULK_WRITE_BUFFER_BYTES = 16 << 20;
+
   private static final int BLOOM_BITS_PER_KEY = 10;
 
   /** A file is compacted if half of any this many consecutive entries are tombstones. */
@@ -22,10 +27,8 @@ final class RocksOptions {
 
   private RocksOptions() {}
 
-  /** Returns options whose write buffers, at most three, are each a quarter of the cache. */
-  static Options create(Cache cache, long cacheBytes) {
-    long writeBufferBytes =
-        Math.clamp(cacheBytes / 4, MIN_WRITE_BUFFER_BYTES, MAX_WRITE_BUFFER_BYTES);
+  /** RocksDB raises a {@code maxOpenFiles} below 20, and keeps 10 for files that are no tables. */
+  static Options create(Cache cache, long writeBufferBytes, int maxOpenFiles) {
     Options options = new Options();
     try (BloomFilter filter = new BloomFilter(BLOOM_BITS_PER_KEY)) {
       // Partitioned indexes and filters live in the cache, so memory does not grow with the data.
@@ -54,7 +57,10 @@ final class RocksOptions {
         .setArenaBlockSize(128 << 10)
         .setMemtableWholeKeyFiltering(true)
         .setMemtablePrefixBloomSizeRatio(0.02)
-        .setMaxBytesForLevelBase(4 * writeBufferBytes)
+        .setMaxBytesForLevelBase(Math.max(4 * writeBufferBytes, MIN_LEVEL_BASE_BYTES))
+        .setMaxOpenFiles(maxOpenFiles)
+        // Each of the default 64 shards would keep at least one table open.
+        .setTableCacheNumshardbits(0)
         .setMaxBackgroundJobs(2)
         .setMaxFileOpeningThreads(1)
         .setStatsDumpPeriodSec(0)

@@ -1,8 +1,5 @@
 package io.cellgate.storage;
 
-import io.cellgate.core.codec.ByteCache;
-import io.cellgate.core.codec.ByteReader;
-import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.KeyRange;
 import java.util.ArrayDeque;
@@ -22,7 +19,10 @@ import org.jspecify.annotations.Nullable;
  * journal/version-store.md.
  */
 public final class VersionStore {
-  private static final int MAX_WRITES_PER_STEP = 2048;
+  private static final int MAX_WRITES_PER_EVICTION = 2048;
+
+  /** About 0.2 ms of the event loop. */
+  private static final int MAX_RELEASES_PER_STEP = 256;
 
   /**
    * The effect of one log entry.
@@ -48,9 +48,7 @@ public final class VersionStore {
 
   private final Engine engine;
 
-  /** Results of the engine's point reads. A hit saves the JNI call and the search. */
-  private final ByteCache rowCache;
-
+  private final RowCache rowCache;
   private final ChainIndex chains = new ChainIndex();
 
   /** The chain of each version in {@link #changes}, in the same order. */
@@ -58,6 +56,7 @@ public final class VersionStore {
 
   private final Deque<Change> changes = new ArrayDeque<>();
   private final EmptyRanges emptyRanges = new EmptyRanges(chains);
+  private RowCache.Partition cachedRows;
   private long floorPosition;
   private long floorIndex;
   private long memoryBytes;
@@ -71,9 +70,10 @@ public final class VersionStore {
   private int releasedCount;
 
   /** Creates a store over {@code engine}, which holds the state as of the given entry. */
-  public VersionStore(Engine engine, long floorIndex, long floorPosition, long rowCacheBytes) {
+  public VersionStore(Engine engine, long floorIndex, long floorPosition, RowCache rowCache) {
     this.engine = engine;
-    this.rowCache = new ByteCache(rowCacheBytes);
+    this.rowCache = rowCache;
+    this.cachedRows = rowCache.createPartition();
     this.floorIndex = floorIndex;
     this.floorPosition = floorPosition;
   }
@@ -139,28 +139,7 @@ public final class VersionStore {
   public byte @Nullable [] get(byte[] key, long position) {
     VersionChain chain = chains.findChain(key);
     Version version = chain == null ? null : chain.findAt(position);
-    return version == null ? getStored(key) : version.write().value();
-  }
-
-  private byte @Nullable [] getStored(byte[] key) {
-    ByteReader cached = rowCache.find(key);
-    if (cached != null) {
-      return cached.readNullableBytes();
-    }
-    byte[] value = engine.get(key);
-    cacheRow(key, value);
-    return value;
-  }
-
-  /** A row that was read before is likely to be read again, and then needs no engine call. */
-  private void updateCachedRow(Write write) {
-    if (rowCache.find(write.key()) != null) {
-      cacheRow(write.key(), write.value());
-    }
-  }
-
-  private void cacheRow(byte[] key, byte @Nullable [] value) {
-    rowCache.put(key, new ByteWriter().writeNullableBytes(value).toByteArray());
+    return version == null ? cachedRows.get(key, engine) : version.write().value();
   }
 
   /**
@@ -255,7 +234,7 @@ public final class VersionStore {
     List<Change> evicted = new ArrayList<>();
     int writeCount = 0;
     for (Change change : changes) {
-      if (change.position() > position || writeCount >= MAX_WRITES_PER_STEP) {
+      if (change.position() > position || writeCount >= MAX_WRITES_PER_EVICTION) {
         break;
       }
       evicted.add(change);
@@ -272,7 +251,7 @@ public final class VersionStore {
     if (written) {
       storedCount = eviction.changes().size();
       if (eviction.changes().stream().anyMatch(change -> !change.discardedRanges().isEmpty())) {
-        rowCache.clear();
+        cachedRows = rowCache.createPartition();
       }
     }
   }
@@ -285,11 +264,11 @@ public final class VersionStore {
   /** Frees a bounded number of the versions that the engine holds too; false if there was none. */
   public boolean releaseStored() {
     boolean hasStored = storedCount > 0;
-    int remainingCount = MAX_WRITES_PER_STEP;
+    int remainingCount = MAX_RELEASES_PER_STEP;
     while (storedCount > 0 && remainingCount > 0) {
       Change change = changes.getFirst();
       if (releasedCount < change.versions().size()) {
-        updateCachedRow(change.versions().get(releasedCount++).write());
+        cachedRows.updateIfPresent(change.versions().get(releasedCount++).write());
         chains.removeOldestVersion(chainsInLogOrder.removeFirst());
         remainingCount--;
       } else {

@@ -19,11 +19,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Closing does not flush, so a reopen finds what a crash would leave. */
 final class RocksEngineTest extends EngineContract {
+  private static final EngineResources RESOURCES = new EngineResources(8 << 20, 1);
+
   @TempDir Path root;
 
   @Override
   Engine openEngine() {
-    return RocksEngine.open(root, 1 << 20);
+    return RocksEngine.open(root, RESOURCES);
   }
 
   @Test

@@ -23,6 +23,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scans over long runs of keys without a visible row, in RocksDB and among recent versions. */
 class TombstoneScanTest {
+  private static final EngineResources RESOURCES = new EngineResources(64 << 20, 1);
+
   private static final int KEY_COUNT = 20_000;
   private static final int MAX_KEYS_PER_STEP = 200;
   private static final Write MARKER = new Write(new byte[] {(byte) 0xFF}, new byte[0]);
@@ -36,8 +38,8 @@ class TombstoneScanTest {
 
   @BeforeEach
   void openStore(@TempDir Path directory) {
-    engine = RocksEngine.open(directory, 64 << 20);
-    store = new VersionStore(engine, 0, 0, 1 << 10);
+    engine = RocksEngine.open(directory, RESOURCES);
+    store = new VersionStore(engine, 0, 0, new RowCache(1 << 10));
   }
 
   @AfterEach

@@ -21,7 +21,7 @@ class VersionStoreTest {
   @Test
   void matchesFullCopiesOfEveryPosition() {
     Random random = new Random(1);
-    VersionStore store = new VersionStore(new MemoryEngine(), 0, 0, 1 << 10);
+    VersionStore store = new VersionStore(new MemoryEngine(), 0, 0, new RowCache(1 << 10));
     List<NavigableMap<Integer, Integer>> statesByPosition =
         new ArrayList<>(List.of(new TreeMap<>()));
     Map<Integer, SnapshotView> snapshotsByPosition = new HashMap<>();

@@ -193,14 +193,25 @@ public final class PrimaryTerm {
     recovery.queryOverdueTransactions();
     outcomeCollector.collectOutcomes();
     resolveReports.requestMissingReport();
-    abortLargestTransactions();
+    abortLargestTransactions(getTransactionBytes() - 2 * context.limits().maxTransactionBytes());
   }
 
-  /** Rolls back open transactions, largest first, until the rest fit in memory. */
-  private void abortLargestTransactions() {
-    long excessBytes =
-        transactions.values().stream().mapToLong(OpenTransaction::getMemoryBytes).sum()
-            - 2 * context.limits().maxTransactionBytes();
+  /** Returns the memory of the open transactions. */
+  public long getTransactionBytes() {
+    long byteCount = 0;
+    for (OpenTransaction transaction : transactions.values()) {
+      byteCount += transaction.getMemoryBytes();
+    }
+    return byteCount;
+  }
+
+  /** Returns the memory of the commits that are logged and not yet applied. */
+  public long getUnappliedBytes() {
+    return commits.getUnappliedBytes();
+  }
+
+  /** Rolls back open transactions, largest first, until {@code excessBytes} are free. */
+  public void abortLargestTransactions(long excessBytes) {
     if (excessBytes <= 0) {
       return;
     }

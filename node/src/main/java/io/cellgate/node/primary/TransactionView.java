@@ -176,7 +176,9 @@ final class TransactionView implements ShardView {
     writes.add(write);
     long usedBytes = versions.getMemoryBytes() + commits.getUnappliedBytes();
     if (usedBytes
-        > context.limits().historyBytes() * (writes.getTransactionBytes() > BULK_BYTES ? 1 : 2)) {
+        > context
+            .historyMemory()
+            .getLimitBytes(writes.getTransactionBytes() > BULK_BYTES ? 1 : 2)) {
       throw new Suspension.OnMemory();
     }
     current.lockKey(new LockRequest(write.key(), LockMode.EXCLUSIVE, write.value() != null));

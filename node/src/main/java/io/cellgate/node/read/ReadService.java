@@ -156,7 +156,7 @@ public final class ReadService {
     boolean laterPage =
         read.request instanceof Request.Read(ReadOptions _, ShardRequest work)
             && work.continuation() != null;
-    queue.submit(read.call, laterPage, () -> serveRead(read));
+    queue.submit(read.call, laterPage, context.loop().guardTask(() -> serveRead(read)));
   }
 
   private void serveRead(PendingRead read) {

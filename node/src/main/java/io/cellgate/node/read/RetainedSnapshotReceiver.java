@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.node.service.Call;
 import io.cellgate.node.service.NodeContext;
@@ -86,6 +87,7 @@ final class RetainedSnapshotReceiver {
       current.offerNanoTime = context.loop().nanoTime();
     } else if (!cuts.hasCut(snapshotId)) {
       if (current != null
+          || context.loop().getBudgets().snapshotCopies().isExhausted()
           || cuts.findExceededQuota(offer.terms()) != null
           || refusalEndNanoTimes.containsKey(snapshotId)) {
         call.fail(
@@ -120,6 +122,8 @@ final class RetainedSnapshotReceiver {
     /** Written by the blocking steps, and read on the event loop only after each has ended. */
     private @Nullable Checkpoint checkpoint;
 
+    private final Cancellable permit =
+        context.loop().acquirePermit(context.loop().getBudgets().snapshotCopies(), _ -> {});
     private byte[] nextKey = {};
     private volatile long retainedBytes;
 
@@ -266,6 +270,7 @@ final class RetainedSnapshotReceiver {
 
     private void endTransfer() {
       transfer = null;
+      permit.cancel();
       if (checkpoint != null) {
         checkpoint.close();
       }

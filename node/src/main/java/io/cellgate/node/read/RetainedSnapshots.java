@@ -4,7 +4,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.node.service.Call;
+import io.cellgate.node.service.MemoryBudget;
 import io.cellgate.node.service.NodeContext;
+import io.cellgate.node.service.ReplicaScope;
 import io.cellgate.node.state.ShardState;
 import io.cellgate.storage.Checkpoint;
 import io.cellgate.storage.Engine;
@@ -18,6 +20,7 @@ import io.cellgate.transport.protocol.RetainedSnapshotStatus;
 import io.cellgate.transport.protocol.RetentionOptions;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -57,6 +60,7 @@ public final class RetainedSnapshots {
   /** Replicated cuts that were released. A holder that missed the release still offers them. */
   private final LinkedHashSet<Long> releasedIds = new LinkedHashSet<>();
 
+  private final MemoryBudget.Account overlayMemory;
   private boolean creatingCheckpoint;
   private boolean checkingDisk;
   private long lastDiskCheckNanoTime;
@@ -64,6 +68,7 @@ public final class RetainedSnapshots {
   public RetainedSnapshots(NodeContext context, Engine engine) {
     this.context = context;
     this.engine = engine;
+    this.overlayMemory = context.loop().openAccount(context.loop().getBudgets().snapshotOverlays());
     this.lastDiskCheckNanoTime = context.loop().nanoTime();
     for (Checkpoint checkpoint : engine.getStoredCheckpoints()) {
       RetainedSnapshot cut = RetainedSnapshot.restore(checkpoint, context.loop().nanoTime());
@@ -92,6 +97,10 @@ public final class RetainedSnapshots {
 
   /** Releases the cuts whose lease or disk budget is spent. */
   void runMaintenance() {
+    overlayMemory.setUsedBytes(sumOverlayBytes(cuts.values()));
+    if (cuts.isEmpty()) {
+      return;
+    }
     long now = context.loop().nanoTime();
     for (RetainedSnapshot cut : List.copyOf(cuts.values())) {
       if (now - cut.expiryNanoTime >= 0) {
@@ -181,18 +190,24 @@ public final class RetainedSnapshots {
     return cut;
   }
 
-  /** Runs {@code work} off the loop, and keeps the view of {@code cut} open until it has ended. */
-  <T> void runInBackground(RetainedSnapshot cut, Callable<T> work, Consumer<T> callback) {
+  /**
+   * Runs {@code work} off the loop, in turn with the node's other scans, and keeps the view of
+   * {@code cut} open until it has ended.
+   */
+  <T> void runScan(RetainedSnapshot cut, Callable<T> work, Consumer<T> callback) {
     cut.taskCount++;
-    context
-        .loop()
-        .executeBlocking(
-            work,
-            result -> {
-              cut.taskCount--;
-              closeIfUnused(cut);
-              callback.accept(result);
-            });
+    ReplicaScope scope = context.loop();
+    scope.acquirePermit(
+        scope.getBudgets().snapshotScans(),
+        permit ->
+            scope.executeBlocking(
+                work,
+                result -> {
+                  permit.cancel();
+                  cut.taskCount--;
+                  closeIfUnused(cut);
+                  callback.accept(result);
+                }));
   }
 
   void release(RetainedSnapshot cut, String reason) {
@@ -238,12 +253,16 @@ public final class RetainedSnapshots {
   }
 
   private boolean exceedsShare(List<RetainedSnapshot> held, double share) {
-    long memoryBytes = 0;
-    for (RetainedSnapshot cut : held) {
-      memoryBytes += cut.view instanceof SnapshotView view ? view.getMemoryBytes() : 0;
-    }
     return held.size() >= context.limits().maxRetainedSnapshots() * share
-        || memoryBytes > context.limits().historyBytes() * share;
+        || sumOverlayBytes(held) > overlayMemory.getLimitBytes(share);
+  }
+
+  private static long sumOverlayBytes(Collection<RetainedSnapshot> held) {
+    long byteCount = 0;
+    for (RetainedSnapshot cut : held) {
+      byteCount += cut.view instanceof SnapshotView view ? view.getMemoryBytes() : 0;
+    }
+    return byteCount;
   }
 
   private void requestCheckpoint(RetainedSnapshot cut) {

@@ -76,7 +76,7 @@ public final class SnapshotReads {
   public void handle(Call call, Request.ForRetainedSnapshot request, boolean primary) {
     switch (request) {
       case Request.ReadSnapshot read ->
-          reads.getQueue().submit(call, true, () -> readPage(call, read));
+          reads.getQueue().submit(call, true, context.loop().guardTask(() -> readPage(call, read)));
       case Request.ScanSnapshot scan -> scanPage(call, scan, primary);
       case Request.MeasureSnapshot measure ->
           readCheckpoint(
@@ -159,12 +159,13 @@ public final class SnapshotReads {
     if (cut == null) {
       return;
     }
+
     if (!(cut.view instanceof Checkpoint checkpoint) || scanCount >= MAX_CONCURRENT_SCANS) {
       refuseScan(call);
       return;
     }
     scanCount++;
-    cuts.<Optional<Reply>>runInBackground(
+    cuts.<Optional<Reply>>runScan(
         cut,
         () -> {
           try {

@@ -2,7 +2,6 @@ package io.cellgate.node.service;
 
 import io.cellgate.core.position.PositionClock;
 import io.cellgate.core.runtime.Counters;
-import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.node.NodeLimits;
 import io.cellgate.node.state.ShardState;
@@ -11,10 +10,11 @@ import io.cellgate.replication.ReplicatedLog;
 /** What the services of one replica share. */
 public record NodeContext(
     ReplicaSpec spec,
-    EventLoop loop,
+    ReplicaScope loop,
     PositionClock clock,
     ReplicatedLog log,
     ShardState state,
+    MemoryBudget.Account historyMemory,
     ProgramRunner programs,
     NodeLimits limits,
     Counters counters) {}

@@ -2,16 +2,15 @@ package io.cellgate.node.service;
 
 import org.jspecify.annotations.Nullable;
 
-/** Bounds the bytes of the large requests that a node has received and not yet answered. */
+/** Bounds the bytes of the large requests that a replica has received and not yet answered. */
 public final class RequestMemory {
   /** The limits on the number of waiting requests bound the sum of smaller ones. */
   private static final int MIN_COUNTED_BYTES = 4 << 10;
 
-  private final long capacityBytes;
-  private long usedBytes;
+  private final MemoryBudget.Account account;
 
-  public RequestMemory(long capacityBytes) {
-    this.capacityBytes = capacityBytes;
+  public RequestMemory(MemoryBudget.Account account) {
+    this.account = account;
   }
 
   /** Returns the action that releases {@code requestBytes}, or null if they do not fit. */
@@ -19,10 +18,11 @@ public final class RequestMemory {
     if (requestBytes < MIN_COUNTED_BYTES) {
       return () -> {};
     }
-    if (usedBytes > 0 && usedBytes + requestBytes > capacityBytes) {
+    long usedBytes = account.getUsedBytes();
+    if (!account.isBudgetUnused() && usedBytes + requestBytes > account.getLimitBytes(1)) {
       return null;
     }
-    usedBytes += requestBytes;
-    return () -> usedBytes -= requestBytes;
+    account.setUsedBytes(usedBytes + requestBytes);
+    return () -> account.setUsedBytes(account.getUsedBytes() - requestBytes);
   }
 }

@@ -11,6 +11,7 @@ import io.cellgate.replication.LogEntry;
 import io.cellgate.replication.RecoveryEpoch;
 import io.cellgate.storage.Engine;
 import io.cellgate.storage.Eviction;
+import io.cellgate.storage.RowCache;
 import io.cellgate.storage.Version;
 import io.cellgate.storage.VersionStore;
 import io.cellgate.storage.Write;
@@ -34,10 +35,11 @@ public final class ShardState {
   private record Unfinished(
       LogEntry entry, @Nullable Command command, VersionStore.Change change) {}
 
-  static final int MAX_VERSIONS_PER_STEP = 2048;
+  /** About 0.2 ms of the event loop. */
+  static final int MAX_VERSIONS_PER_STEP = 256;
 
   private final Engine engine;
-  private final long rowCacheBytes;
+  private final RowCache rowCache;
   private final IntentIndex inDoubt = new IntentIndex();
 
   /** In ascending position. */
@@ -51,8 +53,8 @@ public final class ShardState {
   private long closedPosition;
   private @Nullable Unfinished unfinished;
 
-  public ShardState(Engine engine, long rowCacheBytes) {
-    this.rowCacheBytes = rowCacheBytes;
+  public ShardState(Engine engine, RowCache rowCache) {
+    this.rowCache = rowCache;
     this.engine = engine;
     load();
   }
@@ -65,7 +67,7 @@ public final class ShardState {
     fragments = new Fragments();
     proofs.clearApplied();
     applied = readStoredEntry(engine);
-    versions = new VersionStore(engine, applied.index(), applied.position(), rowCacheBytes);
+    versions = new VersionStore(engine, applied.index(), applied.position(), rowCache);
     outcomes = new OutcomeTable(engine, applied.position());
     proofs.recordWrite(applied.position());
     NavigableMap<Long, Command.Prepare> stored = new TreeMap<>();

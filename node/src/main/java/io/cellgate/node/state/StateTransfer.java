@@ -3,11 +3,14 @@ package io.cellgate.node.state;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.cellgate.core.runtime.EventLoop;
+import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.shard.KeyRange;
+import io.cellgate.node.service.ReplicaScope;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.SnapshotStore;
+import io.cellgate.replication.consensus.RateLimiter;
 import io.cellgate.storage.Engine;
+import io.cellgate.storage.EngineCorruptedException;
 import io.cellgate.storage.StateChunk;
 import java.io.UncheckedIOException;
 import java.util.concurrent.Callable;
@@ -23,16 +26,17 @@ public final class StateTransfer implements SnapshotStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(StateTransfer.class);
   private static final long INSTALL_RETRY_DELAY_NANOS = SECONDS.toNanos(1);
   private static final long EVICTION_POLL_NANOS = MILLISECONDS.toNanos(10);
+  private static final long THROTTLE_DELAY_NANOS = MILLISECONDS.toNanos(20);
   private static final int CHUNK_BYTES = 256 << 10;
   private static final byte[] END_OF_KEYS = {(byte) 0xFF, (byte) 0xFF};
 
-  private final EventLoop loop;
+  private final ReplicaScope loop;
   private final Engine engine;
   private final ShardState state;
   private final Runnable onReplaced;
   private boolean installing;
 
-  public StateTransfer(EventLoop loop, Engine engine, ShardState state, Runnable onReplaced) {
+  public StateTransfer(ReplicaScope loop, Engine engine, ShardState state, Runnable onReplaced) {
     this.loop = loop;
     this.engine = engine;
     this.state = state;
@@ -95,12 +99,17 @@ public final class StateTransfer implements SnapshotStore {
 
   private final class ImageSource extends Steps implements Source {
     private final Engine.Snapshot snapshot;
-    private final EntryId lastEntry;
+    private EntryId lastEntry = EntryId.NONE;
     private byte[] nextKey = {};
 
     ImageSource(Engine.Snapshot snapshot) {
       this.snapshot = snapshot;
-      this.lastEntry = ShardState.readStoredEntry(snapshot);
+      try {
+        lastEntry = ShardState.readStoredEntry(snapshot);
+      } catch (EngineCorruptedException e) {
+        // The caller is the log, outside the scope. No chunk follows, since the replica stops.
+        loop.reportCorruption(e);
+      }
     }
 
     @Override
@@ -110,7 +119,17 @@ public final class StateTransfer implements SnapshotStore {
 
     @Override
     public void readChunk(Consumer<byte[]> callback) {
-      runStep(this::scanChunk, callback);
+      RateLimiter rate = loop.getBudgets().stateSendRate();
+      if (!rate.hasCapacity(loop.nanoTime())) {
+        loop.schedule(THROTTLE_DELAY_NANOS, () -> readChunk(callback));
+        return;
+      }
+      runStep(
+          this::scanChunk,
+          chunk -> {
+            rate.consume(chunk.length);
+            callback.accept(chunk);
+          });
     }
 
     private byte[] scanChunk() {
@@ -128,9 +147,15 @@ public final class StateTransfer implements SnapshotStore {
 
   private final class ImageSink extends Steps implements Sink {
     private final Engine.Import replacement;
+    private Cancellable permit = Cancellable.NONE;
 
     ImageSink(Engine.Import replacement) {
       this.replacement = replacement;
+    }
+
+    @Override
+    public void waitUntilReady(Runnable onReady) {
+      permit = loop.acquirePermit(loop.getBudgets().stateImports(), _ -> onReady.run());
     }
 
     @Override
@@ -154,6 +179,7 @@ public final class StateTransfer implements SnapshotStore {
               loop.schedule(INSTALL_RETRY_DELAY_NANOS, () -> install(onInstalled));
               return;
             }
+            permit.cancel();
             replacement.activate();
             state.load();
             onInstalled.run();
@@ -164,6 +190,7 @@ public final class StateTransfer implements SnapshotStore {
 
     @Override
     public void abort() {
+      permit.cancel();
       cleanUp(replacement::abort);
     }
   }

@@ -7,6 +7,7 @@ import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.storage.Eviction;
 import io.cellgate.storage.MemoryEngine;
+import io.cellgate.storage.RowCache;
 import io.cellgate.storage.Write;
 import io.cellgate.transport.protocol.Reply.Outcome;
 import io.cellgate.transport.protocol.TransactionId;
@@ -29,7 +30,7 @@ class ShardStateTest {
           List.of(0, 1));
 
   private final MemoryEngine engine = new MemoryEngine();
-  private ShardState state = new ShardState(engine, 0);
+  private ShardState state = new ShardState(engine, new RowCache(0));
 
   @Test
   void prepareBlocksOnlyItsKeysAtOrAboveItsPosition() {
@@ -183,6 +184,6 @@ class ShardStateTest {
     if (eviction != null) {
       assertThat(eviction.tryWrite()).isTrue();
     }
-    state = new ShardState(engine, 0);
+    state = new ShardState(engine, new RowCache(0));
   }
 }

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.runtime.EventLoop;
+import io.cellgate.node.service.NodeBudgets;
+import io.cellgate.node.service.ReplicaScope;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.storage.Eviction;
 import io.cellgate.storage.MemoryEngine;
+import io.cellgate.storage.RowCache;
 import io.cellgate.storage.VersionStore;
 import io.cellgate.storage.Write;
 import io.cellgate.transport.protocol.TransactionId;
@@ -25,7 +28,7 @@ class StateTransferTest {
 
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final MemoryEngine engine = new MemoryEngine();
-  private final ShardState state = new ShardState(engine, 0);
+  private final ShardState state = new ShardState(engine, new RowCache(0));
 
   @Test
   void anEvictionOfTheOldStateDoesNotReachTheInstalledOne() {
@@ -36,7 +39,11 @@ class StateTransferTest {
     Eviction eviction = state.startEviction(10);
     AtomicBoolean installed = new AtomicBoolean();
 
-    new StateTransfer(new QueueLoop(), engine, state, () -> {})
+    new StateTransfer(
+            new ReplicaScope(new QueueLoop(), NodeBudgets.create(0, 0), _ -> {}),
+            engine,
+            state,
+            () -> {})
         .openSink()
         .install(() -> installed.set(true));
     runTasks();

@@ -79,7 +79,7 @@ public final class SnapshotReceiver {
       }
       active = this;
       sink = store.openSink();
-      sendAcknowledgement();
+      sink.waitUntilReady(this::sendAcknowledgement);
     }
 
     /** Starts the sink's next operation, unless one is outstanding. */

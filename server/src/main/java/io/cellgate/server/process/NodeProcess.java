@@ -22,6 +22,7 @@ import io.cellgate.server.config.StartupSpace;
 import io.cellgate.sql.program.ProgramDecoder;
 import io.cellgate.storage.Engine;
 import io.cellgate.storage.EngineCorruptedException;
+import io.cellgate.storage.EngineResources;
 import io.cellgate.storage.RocksEngine;
 import io.cellgate.transport.netty.EventLoops;
 import io.cellgate.transport.netty.NettyEventLoop;
@@ -50,6 +51,7 @@ public final class NodeProcess {
   private final Path creationMarker;
   private final DamagedState damagedState;
   private final PositionClock clock;
+  private final EngineResources engineResources;
 
   private NodeProcess(ProcessContext context) {
     this.context = context;
@@ -58,6 +60,10 @@ public final class NodeProcess {
     this.creationMarker = context.directory().getCreationMarker();
     this.damagedState = new DamagedState(stateDirectory);
     this.clock = context.createClock();
+    this.engineResources =
+        new EngineResources(
+            (long) context.config().getSettings().nodeCacheMebibytes() << 20,
+            context.config().getTopology().getHostedReplicas(context.process().id()).size());
   }
 
   /** Runs the node {@code id} until the process is stopped. */
@@ -143,8 +149,6 @@ public final class NodeProcess {
                 limits,
                 context.counters()));
     List<ReplicaSpec> specs = topology.getHostedReplicas(nodeId);
-    long cacheBytes =
-        ((long) context.config().getSettings().nodeCacheMebibytes() << 20) / specs.size();
     ClosedPositionExchange closedPositions = new ClosedPositionExchange(topology);
     boolean createCluster = Files.exists(creationMarker);
     List<DelayedDisk> logDisks = new ArrayList<>();
@@ -153,7 +157,7 @@ public final class NodeProcess {
       DelayedDisk logDisk = new DelayedDisk(new FileSystemDisk(directory.resolve("log")));
       logDisks.add(logDisk);
       Disk rollbackRecord = new FileSystemDisk(getReplicaDirectory(rollbackRecordDirectory, spec));
-      Engine engine = RocksEngine.open(directory.resolve("engine"), cacheBytes);
+      Engine engine = RocksEngine.open(directory.resolve("engine"), engineResources);
       engines.add(engine);
       loop.callAndWait(() ->
           node.startReplica(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cellgate.server.CommandException;
 import io.cellgate.storage.Engine;
+import io.cellgate.storage.EngineResources;
 import io.cellgate.storage.RocksEngine;
 import io.cellgate.storage.Write;
 import java.nio.file.Files;
@@ -15,14 +16,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class StartupSpaceTest {
-  private static final long CACHE_BYTES = 1 << 20;
+  private static final EngineResources RESOURCES = new EngineResources(1 << 20, 1);
   private static final byte[] KEY = {1};
 
   @TempDir Path directory;
 
   @BeforeEach
   void createEngineWithRetainedSnapshot() {
-    try (Engine engine = RocksEngine.open(directory, CACHE_BYTES)) {
+    try (Engine engine = RocksEngine.open(directory, RESOURCES)) {
       engine.tryWrite(List.of(new Write(KEY, KEY)), List.of());
       engine.createCheckpoint().complete(KEY);
     }
@@ -51,7 +52,7 @@ class StartupSpaceTest {
   }
 
   private void assertDataAndCheckpointCount(int expectedCount) {
-    try (Engine engine = RocksEngine.open(directory, CACHE_BYTES)) {
+    try (Engine engine = RocksEngine.open(directory, RESOURCES)) {
       assertThat(engine.get(KEY)).isEqualTo(KEY);
       assertThat(engine.getStoredCheckpoints()).hasSize(expectedCount);
     }

@@ -1,43 +1,54 @@
-package io.cellgate.node.primary;
+package io.cellgate.node.service;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.cellgate.core.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
 /**
- * Runs the requests to a primary in order, and lets the event loop poll between slices of them. A
- * new primary receives a failover's whole backlog at once, and must keep committing meanwhile.
+ * Runs the tasks of all replicas of a node in order, and lets the event loop poll between slices of
+ * them. So reads and heartbeats wait for one slice, however many replicas have a backlog.
  */
-public final class PrimaryQueue {
-  static final long SLICE_NANOS = MILLISECONDS.toNanos(10);
-  private static final int MAX_TASKS_PER_SLICE = 128;
+public final class SliceQueue {
+  static final long SLICE_NANOS = MICROSECONDS.toNanos(500);
+  private static final int MAX_TASKS_PER_SLICE = 256;
 
   /** Beyond this, each new task first runs the oldest, which slows the reading of sockets. */
   static final int MAX_QUEUED_TASKS = 8192;
 
   private final EventLoop loop;
   private final Deque<Runnable> tasks = new ArrayDeque<>();
+  private boolean scheduled;
   private long usedNanos;
   private int usedTaskCount;
 
-  public PrimaryQueue(EventLoop loop) {
+  public SliceQueue(EventLoop loop) {
     this.loop = loop;
   }
 
   /** Runs {@code task} now, unless the present slice is used up. */
   public void submit(Runnable task) {
-    if (tasks.isEmpty()) {
+    if (!scheduled) {
       if (hasBudget()) {
         runTask(task);
         return;
       }
+      scheduled = true;
       loop.executeAfterIo(this::runSlice);
     }
     tasks.addLast(task);
     if (tasks.size() > MAX_QUEUED_TASKS) {
       runTask(tasks.removeFirst());
+    }
+  }
+
+  /** Runs {@code task} later, never within this call. The caller bounds the number of its tasks. */
+  public void enqueue(Runnable task) {
+    tasks.addLast(task);
+    if (!scheduled) {
+      scheduled = true;
+      loop.execute(this::runSlice);
     }
   }
 
@@ -47,7 +58,8 @@ public final class PrimaryQueue {
     while (!tasks.isEmpty() && hasBudget()) {
       runTask(tasks.removeFirst());
     }
-    if (!tasks.isEmpty()) {
+    scheduled = !tasks.isEmpty();
+    if (scheduled) {
       loop.executeAfterIo(this::runSlice);
     }
   }

@@ -1,4 +1,4 @@
-package io.cellgate.node.primary;
+package io.cellgate.node.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,14 +8,14 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class PrimaryQueueTest {
+class SliceQueueTest {
   private final TestLoop loop = new TestLoop();
-  private final PrimaryQueue queue = new PrimaryQueue(loop);
+  private final SliceQueue queue = new SliceQueue(loop);
   private final List<Integer> finishedNumbers = new ArrayList<>();
 
   @Test
   void burstRunsInOrderAndInSlices() {
-    IntStream.range(0, 5).forEach(number -> submitTask(number, PrimaryQueue.SLICE_NANOS / 2));
+    IntStream.range(0, 5).forEach(number -> submitTask(number, SliceQueue.SLICE_NANOS / 2));
     assertThat(finishedNumbers).containsExactly(0, 1);
 
     loop.runNextTask();
@@ -30,9 +30,9 @@ class PrimaryQueueTest {
 
   @Test
   void fullQueueRunsItsOldestTask() {
-    int taskCount = 2 * PrimaryQueue.MAX_QUEUED_TASKS;
+    int taskCount = 2 * SliceQueue.MAX_QUEUED_TASKS;
     IntStream.range(0, taskCount).forEach(number -> submitTask(number, 0));
-    assertThat(finishedNumbers).hasSize(PrimaryQueue.MAX_QUEUED_TASKS);
+    assertThat(finishedNumbers).hasSize(SliceQueue.MAX_QUEUED_TASKS);
 
     loop.runUntil(() -> finishedNumbers.size() == taskCount);
 

@@ -1,0 +1,52 @@
+package io.cellgate.node.service;
+
+/**
+ * A number of bytes that the replicas of a node share. One replica can use all of it, and each of
+ * the others still gets half of an equal share, so the sum stays below 1.5 times the capacity.
+ */
+public final class MemoryBudget {
+  private final long capacityBytes;
+  private long usedBytes;
+  private int accountCount;
+
+  public MemoryBudget(long capacityBytes) {
+    this.capacityBytes = capacityBytes;
+  }
+
+  Account openAccount() {
+    accountCount++;
+    return new Account();
+  }
+
+  /** One replica's use of the budget. */
+  public final class Account {
+    private long recordedBytes;
+
+    private Account() {}
+
+    public long getUsedBytes() {
+      return recordedBytes;
+    }
+
+    public boolean isBudgetUnused() {
+      return usedBytes == 0;
+    }
+
+    /** Records the replica's usage, which the other accounts then count. */
+    public void setUsedBytes(long byteCount) {
+      usedBytes += byteCount - recordedBytes;
+      recordedBytes = byteCount;
+    }
+
+    /** Returns how much this replica may use of a budget of {@code factor} times the capacity. */
+    public long getLimitBytes(double factor) {
+      long scaledBytes = (long) (capacityBytes * factor);
+      return Math.max(scaledBytes - (usedBytes - recordedBytes), scaledBytes / (2L * accountCount));
+    }
+
+    void close() {
+      setUsedBytes(0);
+      accountCount--;
+    }
+  }
+}
