@@ -64,6 +64,7 @@ public final class Consensus {
       case Append append -> onAppend(sender, append, now);
       case Acknowledgement acknowledgement -> {
         if (primary != null && acknowledgement.term() == log.getTerm()) {
+          election.recordRecoveryState(sender, acknowledgement.recoveryState());
           primary.onAcknowledgement(sender, acknowledgement, now);
         }
       }

@@ -36,7 +36,7 @@ final class Election {
   /** The previous process may have promised a lease that lasts until this time. */
   private final long restartLeaseExpiry;
 
-  /** What each replica last said in a vote response, for {@link #describeReplicas}. */
+  /** What each replica last said in a vote response or an acknowledgement, for {@link #describeReplicas}. */
   private final Map<Integer, RecoveryState> reportedRecoveryStates = new HashMap<>();
 
   private final Map<Integer, Long> reportedIncarnations = new HashMap<>();
@@ -168,6 +168,10 @@ final class Election {
     } else {
       deny(candidate, request);
     }
+  }
+
+  void recordRecoveryState(int peer, RecoveryState recoveryState) {
+    reportedRecoveryStates.put(peer, recoveryState);
   }
 
   void onVoteResponse(int voter, VoteResponse response) {
