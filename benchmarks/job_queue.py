@@ -74,7 +74,8 @@ def main():
     routers = json.loads((arguments.data_directory / "cluster.json").read_text())["routers"]
     cursors = [
         pymysql.connect(
-            host=router["host"], port=router["mysql_port"], user="root", password=password, database="app", autocommit=True
+            host=router["host"], port=router["mysql_port"], user="root", password=password,
+            database="app", autocommit=True,
         ).cursor()
         for router in (routers[worker % len(routers)] for worker in range(arguments.workers))
     ]

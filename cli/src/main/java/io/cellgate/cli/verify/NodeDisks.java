@@ -57,19 +57,19 @@ public final class NodeDisks {
   }
 
   /** The node must be paused or stopped, so that the copy is one that a crash could leave. */
-  void createBackup(String id) {
+  public void createBackup(String id) {
     replaceTree(getDirectory(id), getBackupRoot().resolve(id));
   }
 
-  void restoreBackup(String id) {
+  public void restoreBackup(String id) {
     replaceTree(getBackupRoot().resolve(id), getDirectory(id));
   }
 
-  void wipeDisk(String id) {
+  public void wipeDisk(String id) {
     DurableFiles.deleteTree(getDirectory(id));
   }
 
-  void deleteBackups() {
+  public void deleteBackups() {
     DurableFiles.deleteTree(getBackupRoot());
   }
 

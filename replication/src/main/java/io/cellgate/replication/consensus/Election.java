@@ -36,7 +36,10 @@ final class Election {
   /** The previous process may have promised a lease that lasts until this time. */
   private final long restartLeaseExpiry;
 
-  /** What each replica last said in a vote response or an acknowledgement, for {@link #describeReplicas}. */
+  /**
+   * What each replica last said in a vote response or an acknowledgement, for {@link
+   * #describeReplicas}.
+   */
   private final Map<Integer, RecoveryState> reportedRecoveryStates = new HashMap<>();
 
   private final Map<Integer, Long> reportedIncarnations = new HashMap<>();

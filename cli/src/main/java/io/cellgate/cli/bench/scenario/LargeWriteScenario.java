@@ -23,10 +23,12 @@ final class LargeWriteScenario implements FaultScenario {
   private static final Duration PAUSE = Duration.ofSeconds(5);
 
   /**
-   * An UPDATE of 100,000 rows per shard, or a REPLACE of one 20 MB value, near the row size limit.
+   * An UPDATE of 100,000 rows on every shard or on one, or a REPLACE of one 20 MB value, near the
+   * row size limit.
    */
   enum Kind {
     MANY_ROWS,
+    ONE_SHARD,
     ONE_VALUE
   }
 
@@ -44,9 +46,12 @@ final class LargeWriteScenario implements FaultScenario {
   public void prepare() throws SQLException, InterruptedException {
     table =
         context.recreateTable(
-            "large_writes", "id BIGINT PRIMARY KEY, version BIGINT, content LONGBLOB");
-    if (kind == Kind.MANY_ROWS) {
-      int rowCount = ROWS_PER_SHARD * context.getShardCount();
+            "large_writes",
+            "shard_key BIGINT, id BIGINT, version BIGINT, content LONGBLOB, PRIMARY KEY (shard_key, id)");
+    if (kind != Kind.ONE_VALUE) {
+      boolean isOneShard = kind == Kind.ONE_SHARD;
+      int rowCount = ROWS_PER_SHARD * (isOneShard ? 1 : context.getShardCount());
+      long faultedKey = context.findKey(ScenarioContext.FAULTED_SHARD);
       context
           .target()
           .runInParallel(
@@ -54,8 +59,12 @@ final class LargeWriteScenario implements FaultScenario {
               (connection, keys) ->
                   connection.execute(
                       LongStream.rangeClosed(keys.first(), keys.last())
-                          .mapToObj(
-                              key -> "(%s,0,'%s')".formatted(key, "x".repeat(ROW_TEXT_LENGTH)))
+                          .mapToObj(key ->
+                              "(%s,%s,0,'%s')"
+                                  .formatted(
+                                      isOneShard ? faultedKey : key,
+                                      key,
+                                      "x".repeat(ROW_TEXT_LENGTH)))
                           .collect(
                               Collectors.joining(",", "REPLACE INTO " + table + " VALUES ", ""))));
     }
@@ -87,13 +96,17 @@ final class LargeWriteScenario implements FaultScenario {
   }
 
   private PreparedStatement prepareWrite(Connection connection) throws SQLException {
-    if (kind == Kind.MANY_ROWS) {
-      return connection.prepareStatement("UPDATE " + table + " SET version = version + 1");
+    if (kind != Kind.ONE_VALUE) {
+      String filter =
+          kind == Kind.ONE_SHARD
+              ? " WHERE shard_key = " + context.findKey(ScenarioContext.FAULTED_SHARD)
+              : "";
+      return connection.prepareStatement("UPDATE " + table + " SET version = version + 1" + filter);
     }
     byte[] value = new byte[VALUE_BYTES];
     ThreadLocalRandom.current().nextBytes(value);
     PreparedStatement statement =
-        connection.prepareStatement("REPLACE INTO " + table + " VALUES (1, 0, ?)");
+        connection.prepareStatement("REPLACE INTO " + table + " VALUES (1, 1, 0, ?)");
     statement.setBytes(1, value);
     return statement;
   }

@@ -10,6 +10,10 @@ public enum ScenarioKind {
   SITE_WIPE(context -> new SiteLossScenario(context, SiteLossScenario.Fault.WIPE)),
   SITE_PARTITION(context -> new SiteLossScenario(context, SiteLossScenario.Fault.PARTITION)),
   SITE_PAUSE(context -> new SiteLossScenario(context, SiteLossScenario.Fault.PAUSE)),
+  NODE_KILL(context -> new NodeLossScenario(context, NodeLossScenario.Fault.KILL)),
+  NODE_PAUSE(context -> new NodeLossScenario(context, NodeLossScenario.Fault.PAUSE)),
+  NODE_OLD_DISK(context -> new NodeLossScenario(context, NodeLossScenario.Fault.OLD_DISK)),
+  NODE_WIPE(context -> new NodeLossScenario(context, NodeLossScenario.Fault.WIPE)),
   REPLICA_LAG(context -> new SlowReplicaScenario(context, SlowReplicaScenario.Fault.LAG)),
   REPLICA_PAUSE(context -> new SlowReplicaScenario(context, SlowReplicaScenario.Fault.PAUSE)),
   REPLICA_SLOW_DISK(
@@ -19,6 +23,7 @@ public enum ScenarioKind {
   HOT_ROW(HotRowScenario::new),
   LARGE_UPDATE(context -> new LargeWriteScenario(context, LargeWriteScenario.Kind.MANY_ROWS)),
   LARGE_VALUE(context -> new LargeWriteScenario(context, LargeWriteScenario.Kind.ONE_VALUE)),
+  SHARD_UPDATE(ShardUpdateScenario::new),
   TOKEN_WAIT(TokenWaitScenario::new),
   ROLLING_RESTART(RollingRestartScenario::new);
 

@@ -5,18 +5,14 @@ import static io.cellgate.cli.bench.scenario.ScenarioOptions.FAULT_START_SECOND;
 import io.cellgate.server.config.DataDirectory;
 import io.cellgate.server.config.DurableFiles;
 import io.cellgate.workload.bench.RunControl;
-import io.cellgate.workload.client.RetryingConnection;
-import io.cellgate.workload.client.Tasks;
 import io.cellgate.workload.report.HealthSample;
 import io.cellgate.workload.report.RequestClass;
 import io.cellgate.workload.report.Verdict;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** A whole site fails, its clients move to the other two, and later it returns. */
 final class SiteLossScenario implements FaultScenario {
-  private static final double WRITE_OUTAGE_LIMIT_SECONDS = 3;
   private static final double IN_DOUBT_LIMIT_MILLIS = 4000;
   private static final int LAG_RECOVERY_SECONDS = 10;
 
@@ -34,24 +30,18 @@ final class SiteLossScenario implements FaultScenario {
   private final ScenarioContext context;
   private final Fault fault;
   private final String site;
-  private List<String> probeStatements = List.of();
-  private double writeOutageSeconds;
+  private final WriteProbes probes;
 
   SiteLossScenario(ScenarioContext context, Fault fault) {
     this.context = context;
     this.fault = fault;
+    this.probes = new WriteProbes(context);
     this.site = context.options().site();
   }
 
   @Override
   public void prepare() throws SQLException, InterruptedException {
-    String table = context.recreateTable("write_probes", "id BIGINT PRIMARY KEY");
-    // Each execution changes the row, so that it must commit a log entry.
-    probeStatements =
-        IntStream.range(0, context.getShardCount())
-            .mapToObj(
-                shard -> "REPLACE INTO %s VALUES (%s)".formatted(table, context.findKey(shard)))
-            .toList();
+    probes.createTable();
   }
 
   @Override
@@ -66,23 +56,13 @@ final class SiteLossScenario implements FaultScenario {
       case PARTITION -> context.admin().partitionSite(site);
       case PAUSE -> context.launcher().pauseProcesses(ids);
     }
-    Tasks.runAll(
-        probeStatements.stream().<Tasks.Task>map(sql -> () -> executeProbe(sql)).toList(),
-        List.of());
-    writeOutageSeconds = control.getElapsedSeconds() - startSecond;
-    control.recordEvent("every shard has saved a write");
+    probes.measureOutage(control, startSecond);
     if (fault == Fault.WIPE) {
       for (String id : ids) {
         DataDirectory directory = new DataDirectory(context.config(), id);
         DurableFiles.deleteTree(directory.getPath());
         directory.deleteRollbackRecord();
       }
-    }
-  }
-
-  private void executeProbe(String sql) throws SQLException, InterruptedException {
-    try (RetryingConnection connection = context.connectOutsideSite()) {
-      connection.execute(sql);
     }
   }
 
@@ -109,11 +89,7 @@ final class SiteLossScenario implements FaultScenario {
     Window outage = survivors.selectSeconds(FAULT_START_SECOND, returnSecond);
     Window afterReturn = run.selectFrom(returnSecond);
     return List.of(
-        Verdict.requireAtMost(
-            "time until every shard saved a write",
-            writeOutageSeconds,
-            WRITE_OUTAGE_LIMIT_SECONDS,
-            "s"),
+        probes.computeVerdict(),
         Verdict.requireAtMost(
             "oldest sampled transaction in doubt",
             outage.findMax(HealthSample::inDoubtMillis),
@@ -126,7 +102,7 @@ final class SiteLossScenario implements FaultScenario {
         Verdict.requireAtMost(
             "their slowest token read",
             outage.selectClasses(RequestClass.TOKEN_READ).getMaxMillis(),
-            1000 * writeOutageSeconds,
+            1000 * probes.getOutageSeconds(),
             "ms"),
         Verdict.requireAtMost(
             "replica lag from " + LAG_RECOVERY_SECONDS + " s after the loss",
