@@ -1,14 +1,15 @@
 package io.cellgate.simulation;
 
+import static io.cellgate.simulation.cluster.ClusterConfig.ONE_REPLICA_PER_NODE;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.simulation.cluster.ClusterConfig;
+import io.cellgate.simulation.cluster.HostedReplica;
 import io.cellgate.simulation.cluster.Liveness;
 import io.cellgate.simulation.cluster.Member;
 import io.cellgate.simulation.cluster.SimulatedCluster;
 import io.cellgate.simulation.cluster.SimulatedExport;
-import io.cellgate.simulation.cluster.SimulatedNode;
 import io.cellgate.simulation.fault.FaultInjector;
 import io.cellgate.simulation.runtime.Scheduler;
 import io.cellgate.simulation.workload.Gateway;
@@ -25,10 +26,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Derives a cluster, a workload and faults from one seed, runs them and checks the result. */
 public final class SeedRun {
-  /** Lets the seed choose from 1 to 4 shards. */
-  public static final int RANDOM_SHARD_COUNT = 0;
+  /** Lets the seed choose the number of shards, or of nodes per site. */
+  public static final int RANDOM = -1;
 
+  private static final int[] NODES_PER_SITE = {
+    ONE_REPLICA_PER_NODE, ONE_REPLICA_PER_NODE, ONE_REPLICA_PER_NODE, 2, 2, 3
+  };
   private static final int[] SHARD_COUNTS = {1, 2, 2, 2, 2, 3, 3, 4};
+  private static final int[] SHARD_COUNTS_ON_SHARED_NODES = {2, 2, 3, 3, 4, 4, 4, 7};
 
   /**
    * What a run did. Two runs of one seed are equal but for the failure's identity.
@@ -49,20 +54,33 @@ public final class SeedRun {
   private final Simulation simulation;
   private final int sessionsPerSecond;
 
-  private SeedRun(long seed, int shardCount, @Nullable Consumer<String> traceOutput) {
+  private SeedRun(
+      long seed, int shardCount, int nodesPerSite, @Nullable Consumer<String> traceOutput) {
     random = new SplittableRandom(seed);
     exportRandom = new SplittableRandom(~seed);
     scheduler = new Scheduler(traceOutput);
-    int drawnShardCount = SHARD_COUNTS[random.nextInt(SHARD_COUNTS.length)];
+    // A generator of its own, so that a seed has the same limits in every layout.
+    SplittableRandom layoutRandom = new SplittableRandom(Long.reverse(seed));
+    int chosenNodesPerSite = chooseValue(nodesPerSite, NODES_PER_SITE, layoutRandom);
+    int[] shardCounts =
+        chosenNodesPerSite == ONE_REPLICA_PER_NODE ? SHARD_COUNTS : SHARD_COUNTS_ON_SHARED_NODES;
     ClusterConfig config =
-        ClusterConfig.draw(random, shardCount == RANDOM_SHARD_COUNT ? drawnShardCount : shardCount);
+        ClusterConfig.draw(
+            random, chooseValue(shardCount, shardCounts, random), chosenNodesPerSite);
     scheduler.trace(config.toString());
     simulation = new Simulation(config, scheduler, random.split());
     sessionsPerSecond = (10 << random.nextInt(4)) * Math.max(1, config.shardCount() / 32);
   }
 
-  public static Result run(long seed, int shardCount, @Nullable Consumer<String> traceOutput) {
-    SeedRun run = new SeedRun(seed, shardCount, traceOutput);
+  /** Returns {@code requested}, or one of {@code values} if it is {@link #RANDOM}. */
+  private static int chooseValue(int requested, int[] values, SplittableRandom random) {
+    int drawn = values[random.nextInt(values.length)];
+    return requested == RANDOM ? drawn : requested;
+  }
+
+  public static Result run(
+      long seed, int shardCount, int nodesPerSite, @Nullable Consumer<String> traceOutput) {
+    SeedRun run = new SeedRun(seed, shardCount, nodesPerSite, traceOutput);
     Throwable failure = null;
     try {
       run.runProfile();
@@ -120,7 +138,7 @@ public final class SeedRun {
     SimulatedCluster cluster = simulation.getCluster();
     int shard = exportRandom.nextInt(cluster.getConfig().shardCount());
     SimulatedExport export = new SimulatedExport(cluster, scheduler, exportRandom, shard);
-    List<SimulatedNode> replicas = new ArrayList<>(cluster.getReplicas(shard));
+    List<HostedReplica> replicas = new ArrayList<>(cluster.getReplicas(shard));
     Collections.shuffle(replicas, exportRandom);
     scheduler.schedule(
         exportRandom.nextLong(SECONDS.toNanos(4)), () -> export.start(replicas.subList(0, 2)));

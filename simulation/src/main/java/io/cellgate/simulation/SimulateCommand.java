@@ -39,8 +39,14 @@ public final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--threads", description = "The number of seeds that run at once.")
   private int threadCount = Math.min(12, Runtime.getRuntime().availableProcessors());
 
-  @Option(names = "--shards", description = "The number of shards; 0 lets each seed choose 1 to 4.")
-  private int shardCount = SeedRun.RANDOM_SHARD_COUNT;
+  @Option(names = "--shards", description = "The number of shards; 0 lets each seed choose 1 to 7.")
+  private int shardCount;
+
+  @Option(
+      names = "--nodes-per-site",
+      description =
+          "The nodes that share a site's replicas; 0 gives each replica its own node, and -1 lets each seed choose.")
+  private int nodesPerSite = SeedRun.RANDOM;
 
   @Option(names = "--max-failures", description = "Start no more seeds after this many failures.")
   private int maxFailureCount = 1;
@@ -76,6 +82,12 @@ public final class SimulateCommand implements Callable<Integer> {
     requireInRange("--count", seedCount, 1, trace ? 1 : Integer.MAX_VALUE);
     requireInRange("--threads", threadCount, 1, 1024);
     requireInRange("--shards", shardCount, 0, MAX_SHARD_COUNT);
+    requireInRange("--nodes-per-site", nodesPerSite, SeedRun.RANDOM, MAX_SHARD_COUNT);
+    if (nodesPerSite == 1) {
+      throw new ParameterException(
+          spec.commandLine(),
+          "--nodes-per-site cannot be 1: two replicas of a shard need two nodes");
+    }
     requireInRange("--max-failures", maxFailureCount, 1, Integer.MAX_VALUE);
     long startNanoTime = System.nanoTime();
     try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
@@ -101,7 +113,12 @@ public final class SimulateCommand implements Callable<Integer> {
 
   private void runSeeds() {
     for (int index = claimSeedIndex(); index >= 0; index = claimSeedIndex()) {
-      addResult(SeedRun.run(firstSeed + index, shardCount, trace ? getOutput()::println : null));
+      addResult(
+          SeedRun.run(
+              firstSeed + index,
+              shardCount == 0 ? SeedRun.RANDOM : shardCount,
+              nodesPerSite,
+              trace ? getOutput()::println : null));
     }
   }
 
@@ -127,7 +144,8 @@ public final class SimulateCommand implements Callable<Integer> {
       }
       getOutput()
           .printf(
-              "Replay: bin/simulate --seed %d --shards %d --trace%n", result.seed(), shardCount);
+              "Replay: bin/simulate --seed %d --shards %d --nodes-per-site %d --trace%n",
+              result.seed(), shardCount, nodesPerSite);
     }
     if (finishedCount % PROGRESS_INTERVAL == 0) {
       getOutput().printf("%d of %d seeds have run%n", finishedCount, seedCount);

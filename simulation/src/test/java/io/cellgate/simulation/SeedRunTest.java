@@ -2,6 +2,7 @@ package io.cellgate.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.simulation.cluster.ClusterConfig;
 import io.cellgate.simulation.fault.FaultKind;
 import java.util.Arrays;
 import java.util.List;
@@ -21,7 +22,7 @@ final class SeedRunTest {
     List<SeedRun.Result> results =
         IntStream.rangeClosed(1, SEED_COUNT)
             .parallel()
-            .mapToObj(seed -> SeedRun.run(seed, SeedRun.RANDOM_SHARD_COUNT, null))
+            .mapToObj(seed -> SeedRun.run(seed, SeedRun.RANDOM, SeedRun.RANDOM, null))
             .toList();
     results.forEach(SeedRunTest::assertPassed);
 
@@ -45,14 +46,19 @@ final class SeedRunTest {
 
   @Test
   void clusterOf1280NodesPasses() {
-    assertPassed(SeedRun.run(1, 256, null));
+    assertPassed(SeedRun.run(1, 256, ClusterConfig.ONE_REPLICA_PER_NODE, null));
+  }
+
+  @Test
+  void clusterOf256ShardsOnSixNodesPasses() {
+    assertPassed(SeedRun.run(1, 256, 2, null));
   }
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})
   void seedReplaysExactlyWithOrWithoutTrace(long seed) {
-    SeedRun.Result first = SeedRun.run(seed, SeedRun.RANDOM_SHARD_COUNT, null);
-    assertThat(SeedRun.run(seed, SeedRun.RANDOM_SHARD_COUNT, _ -> {})).isEqualTo(first);
+    SeedRun.Result first = SeedRun.run(seed, SeedRun.RANDOM, SeedRun.RANDOM, null);
+    assertThat(SeedRun.run(seed, SeedRun.RANDOM, SeedRun.RANDOM, _ -> {})).isEqualTo(first);
   }
 
   private static void assertPassed(SeedRun.Result result) {

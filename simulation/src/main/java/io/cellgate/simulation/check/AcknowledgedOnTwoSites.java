@@ -7,6 +7,7 @@ import io.cellgate.simulation.workload.Row;
 import io.cellgate.simulation.workload.SessionRecord;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -15,9 +16,7 @@ import java.util.TreeSet;
 
 /** At the moment of its acknowledgement, each write has been synced to disks in two sites. */
 public final class AcknowledgedOnTwoSites {
-  private record ShardWrite(int sessionId, int shard) {}
-
-  private final Map<ShardWrite, Set<String>> sitesByWrite = new HashMap<>();
+  private final Map<Integer, Set<String>> sitesByWriteId = new HashMap<>();
 
   /** By shard and by the position of their last entry. A write can straddle two fragments. */
   private final Map<Integer, NavigableMap<Long, byte[]>> fragmentedCommands = new HashMap<>();
@@ -27,10 +26,14 @@ public final class AcknowledgedOnTwoSites {
     fragmentedCommands.computeIfAbsent(shard, _ -> new TreeMap<>()).put(position, command);
   }
 
-  /** Records that {@code node} made {@code bytes} durable in its log directory. */
-  public void recordSync(ReplicaSpec node, byte[] bytes) {
-    recordWrites(node, bytes);
-    NavigableMap<Long, byte[]> commands = fragmentedCommands.get(node.shard());
+  /** Records that the node of {@code hostedReplicas} made {@code bytes} durable in its log. */
+  public void recordSync(List<ReplicaSpec> hostedReplicas, byte[] bytes) {
+    recordWrites(hostedReplicas.getFirst().site(), bytes);
+    hostedReplicas.forEach(replica -> recordLastFragments(replica, bytes));
+  }
+
+  private void recordLastFragments(ReplicaSpec replica, byte[] bytes) {
+    NavigableMap<Long, byte[]> commands = fragmentedCommands.get(replica.shard());
     if (commands == null) {
       return;
     }
@@ -42,29 +45,30 @@ public final class AcknowledgedOnTwoSites {
       byte[] command =
           position >= firstPosition && position <= lastPosition ? commands.get(position) : null;
       if (command != null) {
-        recordWrites(node, command);
+        recordWrites(replica.site(), command);
       }
     }
   }
 
-  private void recordWrites(ReplicaSpec node, byte[] bytes) {
+  private void recordWrites(String site, byte[] bytes) {
     ListValue.findWrites(
-        bytes,
-        writeId ->
-            sitesByWrite
-                .computeIfAbsent(
-                    new ShardWrite(SessionRecord.getSessionId(writeId), node.shard()),
-                    _ -> new TreeSet<>())
-                .add(node.site()));
+        bytes, writeId -> sitesByWriteId.computeIfAbsent(writeId, _ -> new TreeSet<>()).add(site));
   }
 
   public void check(SessionRecord session) {
     if (session.getOutcome() != SessionRecord.Outcome.COMMITTED) {
       return;
     }
+    // The log has only the last of a session's writes to a row.
+    Map<Integer, Set<String>> sitesByShard = new HashMap<>();
+    session
+        .getWrites()
+        .forEach((writeId, row) ->
+            sitesByShard
+                .computeIfAbsent(row.shard(), _ -> new TreeSet<>())
+                .addAll(sitesByWriteId.getOrDefault(writeId, Set.of())));
     for (Row row : session.getWrites().values()) {
-      Set<String> sites =
-          sitesByWrite.getOrDefault(new ShardWrite(session.getId(), row.shard()), Set.of());
+      Set<String> sites = sitesByShard.getOrDefault(row.shard(), Set.of());
       if (sites.size() < 2) {
         throw new InvariantViolation(
             "AcknowledgedOnTwoSites", session + " has its write to " + row + " only in " + sites);

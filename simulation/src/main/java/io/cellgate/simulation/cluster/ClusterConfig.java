@@ -10,11 +10,13 @@ import java.util.random.RandomGenerator;
 /**
  * The size, limits and normal-case timings of a simulated cluster.
  *
+ * @param nodesPerSite the nodes that share a site's replicas, or {@link #ONE_REPLICA_PER_NODE}
  * @param maxClockDrift the largest relative error of a machine's monotonic clock rate
  * @param diskLatencyNanos the mean duration of a write and its sync
  */
 public record ClusterConfig(
     int shardCount,
+    int nodesPerSite,
     int routersPerSite,
     double maxClockDrift,
     long diskLatencyNanos,
@@ -25,12 +27,15 @@ public record ClusterConfig(
   /** The arguments of each router's {@link io.cellgate.router.cache.ResultStore}. */
   public record ReadCacheOptions(long capacityBytes, int readsPerRefresh) {}
 
+  public static final int ONE_REPLICA_PER_NODE = 0;
+
   private static final long HEAP_BYTES = 256 << 20;
 
   /** Returns the production limits, a 40 ms round trip between sites, and exact clocks. */
   public static ClusterConfig createDefault(int shardCount) {
     return new ClusterConfig(
         shardCount,
+        ONE_REPLICA_PER_NODE,
         1,
         0,
         MILLISECONDS.toNanos(1),
@@ -44,11 +49,12 @@ public record ClusterConfig(
    * Draws each setting on its own. Most are far below their defaults, so that truncation, state
    * transfer, history eviction and the outcome watermark all happen within seconds.
    */
-  public static ClusterConfig draw(RandomGenerator random, int shardCount) {
+  public static ClusterConfig draw(RandomGenerator random, int shardCount, int nodesPerSite) {
     // A state transfer needs four small limits at once, which independent draws seldom give.
     boolean shortLog = random.nextInt(3) == 0;
     return new ClusterConfig(
         shardCount,
+        nodesPerSite,
         chooseValue(random, 1, 1, 1, 2, 3),
         chooseValue(random, 0.0, 0.0001, 0.01),
         chooseValue(random, 100_000L, 1_000_000L, 10_000_000L),
@@ -83,12 +89,26 @@ public record ClusterConfig(
   public ClusterConfig withLimits(ReplicationOptions newReplication, NodeLimits newNodeLimits) {
     return new ClusterConfig(
         shardCount,
+        nodesPerSite,
         routersPerSite,
         maxClockDrift,
         diskLatencyNanos,
         network,
         newReplication,
         newNodeLimits,
+        readCache);
+  }
+
+  public ClusterConfig withNodesPerSite(int newNodesPerSite) {
+    return new ClusterConfig(
+        shardCount,
+        newNodesPerSite,
+        routersPerSite,
+        maxClockDrift,
+        diskLatencyNanos,
+        network,
+        replication,
+        nodeLimits,
         readCache);
   }
 

@@ -16,7 +16,7 @@ public final class Liveness {
    */
   public static @Nullable String findBusyReplica(SimulatedCluster cluster) {
     for (int shard = 0; shard < cluster.getConfig().shardCount(); shard++) {
-      List<SimulatedNode> replicas = cluster.getReplicas(shard);
+      List<HostedReplica> replicas = cluster.getReplicas(shard);
       if (cluster.findPrimary(shard) == null || !replicas.stream().allMatch(Liveness::isIdle)) {
         return replicas.stream()
             .map(replica -> "\n" + replica + ": " + replica.findStatus())
@@ -28,7 +28,7 @@ public final class Liveness {
 
   /** Describes a replica outside {@code lostSite} that has a transaction in doubt; else null. */
   public static @Nullable String findInDoubtReplica(SimulatedCluster cluster, String lostSite) {
-    for (SimulatedNode replica : cluster.getNodes()) {
+    for (HostedReplica replica : cluster.getReplicas()) {
       NodeStatus status = replica.findStatus();
       if (!replica.getMachine().getSite().equals(lostSite)
           && (status == null || !status.inDoubt().isEmpty())) {
@@ -40,7 +40,7 @@ public final class Liveness {
 
   /** Describes a replica that is down or still keeps the outcome of a commit; else null. */
   public static @Nullable String findKeptOutcome(SimulatedCluster cluster) {
-    for (SimulatedNode replica : cluster.getNodes()) {
+    for (HostedReplica replica : cluster.getReplicas()) {
       NodeStatus status = replica.findStatus();
       if (status == null || status.outcomeCount() > 0) {
         return replica + " keeps outcomes: " + status;
@@ -49,7 +49,7 @@ public final class Liveness {
     return null;
   }
 
-  private static boolean isIdle(SimulatedNode replica) {
+  private static boolean isIdle(HostedReplica replica) {
     NodeStatus status = replica.findStatus();
     return status != null
         && status.role() != NodeStatus.Role.RECOVERING
@@ -59,6 +59,6 @@ public final class Liveness {
         && status.lockCount() == 0
         && status.openTransactionCount() == 0
         && status.waitingReadCount() == 0
-        && replica.getData().engine().getOpenReaderCount() == status.retainedSnapshots().size();
+        && replica.getEngineFiles().getOpenReaderCount() == status.retainedSnapshots().size();
   }
 }

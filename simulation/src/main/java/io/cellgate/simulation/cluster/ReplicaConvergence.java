@@ -20,12 +20,12 @@ import org.jspecify.annotations.Nullable;
 public final class ReplicaConvergence {
   private final SimulatedCluster cluster;
   private final Map<Integer, byte[]> rowsByShard = new HashMap<>();
-  private final Map<SimulatedNode, String> unreadReplicas = new LinkedHashMap<>();
+  private final Map<HostedReplica, String> unreadReplicas = new LinkedHashMap<>();
   private int pendingCount;
 
   public ReplicaConvergence(SimulatedCluster cluster) {
     this.cluster = cluster;
-    cluster.getNodes().forEach(replica -> unreadReplicas.put(replica, "no reply"));
+    cluster.getReplicas().forEach(replica -> unreadReplicas.put(replica, "no reply"));
   }
 
   /**
@@ -40,8 +40,8 @@ public final class ReplicaConvergence {
         : "a replica serves no read: " + unreadReplicas.entrySet().iterator().next();
   }
 
-  private void readReplica(SimulatedNode replica) {
-    SimulatedNode primary = cluster.findPrimary(replica.getShard());
+  private void readReplica(HostedReplica replica) {
+    HostedReplica primary = cluster.findPrimary(replica.getShard());
     if (primary == null) {
       return;
     }
@@ -63,7 +63,7 @@ public final class ReplicaConvergence {
         reply -> handleReply(replica, reply));
   }
 
-  private void handleReply(SimulatedNode replica, Reply reply) {
+  private void handleReply(HostedReplica replica, Reply reply) {
     pendingCount--;
     if (!(reply instanceof Reply.Rows(Page page, _))) {
       unreadReplicas.put(replica, reply.toString());

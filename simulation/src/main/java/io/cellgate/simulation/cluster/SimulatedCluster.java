@@ -15,6 +15,7 @@ import io.cellgate.simulation.workload.Gateway;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -36,6 +37,7 @@ public final class SimulatedCluster {
   private final AcknowledgedOnTwoSites durabilityCheck = new AcknowledgedOnTwoSites();
   private final List<SinglePrimary> primaryChecks;
   private final List<SimulatedNode> nodes = new ArrayList<>();
+  private final List<HostedReplica> replicas;
   private final List<SimulatedRouter> routers = new ArrayList<>();
 
   /** Creates the machines. No process runs until {@link Member#start}. */
@@ -45,11 +47,15 @@ public final class SimulatedCluster {
     this.network = new SimulatedNetwork(scheduler, config.network(), random.split());
     this.topology = createTopology(config);
     this.primaryChecks = Stream.generate(SinglePrimary::new).limit(config.shardCount()).toList();
-    for (ReplicaSpec spec : topology.getReplicas()) {
-      nodes.add(
-          new SimulatedNode(
-              this, createMachine(spec.id(), spec.site(), random), spec, random.split()));
+    for (String id : topology.getNodeIds()) {
+      String site = topology.getHostedReplicas(id).getFirst().site();
+      nodes.add(new SimulatedNode(this, createMachine(id, site, random), random.split()));
     }
+    Map<ReplicaSpec, HostedReplica> replicasBySpec =
+        nodes.stream()
+            .flatMap(node -> node.getReplicas().stream())
+            .collect(Collectors.toMap(HostedReplica::getSpec, replica -> replica));
+    this.replicas = topology.getReplicas().stream().map(replicasBySpec::get).toList();
     for (RouterSpec spec : topology.getRouters()) {
       routers.add(new SimulatedRouter(this, createMachine(spec.id(), spec.site(), random), spec));
     }
@@ -88,6 +94,11 @@ public final class SimulatedCluster {
     return nodes;
   }
 
+  /** Returns the nodes that host {@code shard}, in the order of its replicas. */
+  public List<SimulatedNode> getNodes(int shard) {
+    return getReplicas(shard).stream().map(HostedReplica::getNode).toList();
+  }
+
   public List<SimulatedRouter> getRouters() {
     return routers;
   }
@@ -109,16 +120,20 @@ public final class SimulatedCluster {
         .orElseThrow();
   }
 
+  public List<HostedReplica> getReplicas() {
+    return replicas;
+  }
+
   /** Returns the replicas of {@code shard} in order of preference as its primary. */
-  public List<SimulatedNode> getReplicas(int shard) {
-    return nodes.subList(shard * REPLICA_COUNT, (shard + 1) * REPLICA_COUNT);
+  public List<HostedReplica> getReplicas(int shard) {
+    return replicas.subList(shard * REPLICA_COUNT, (shard + 1) * REPLICA_COUNT);
   }
 
   /** Returns the running primary of {@code shard} with the highest term, or null. */
-  public @Nullable SimulatedNode findPrimary(int shard) {
-    SimulatedNode primary = null;
+  public @Nullable HostedReplica findPrimary(int shard) {
+    HostedReplica primary = null;
     long highestTerm = -1;
-    for (SimulatedNode replica : getReplicas(shard)) {
+    for (HostedReplica replica : getReplicas(shard)) {
       NodeStatus status = replica.findStatus();
       if (status != null
           && status.role() == NodeStatus.Role.PRIMARY
@@ -156,12 +171,19 @@ public final class SimulatedCluster {
 
   /** Places replicas 2+2+1, rotated by shard, with the two-replica sites first. */
   private static Topology createTopology(ClusterConfig config) {
-    List<ReplicaSpec> nodes = new ArrayList<>();
+    List<ReplicaSpec> replicas = new ArrayList<>();
     for (int shard = 0; shard < config.shardCount(); shard++) {
       for (int replica = 0; replica < REPLICA_COUNT; replica++) {
         String site = SITES.get((shard + (replica == 4 ? 2 : replica % 2)) % SITES.size());
-        String id = "shard-%d-%s-%d".formatted(shard, site, replica / 2 % 2);
-        nodes.add(new ReplicaSpec(id, site, shard, id));
+        int indexInSite = replica / 2 % 2;
+        String id = "shard-%d-%s-%d".formatted(shard, site, indexInSite);
+        // Shards 0 and 3 share all five nodes, and so do 1 and 4. Others overlap in part.
+        int nodeOffset = shard % SITES.size() + shard / (2 * SITES.size());
+        String nodeId =
+            config.nodesPerSite() == ClusterConfig.ONE_REPLICA_PER_NODE
+                ? id
+                : "node-%s-%d".formatted(site, (nodeOffset + indexInSite) % config.nodesPerSite());
+        replicas.add(new ReplicaSpec(id, site, shard, nodeId));
       }
     }
     List<RouterSpec> routers = new ArrayList<>();
@@ -170,6 +192,6 @@ public final class SimulatedCluster {
         routers.add(new RouterSpec("router-" + site + "-" + index, site, "", 0, 0));
       }
     }
-    return new Topology(1, INITIAL_POSITION, nodes, routers);
+    return new Topology(1, INITIAL_POSITION, replicas, routers);
   }
 }

@@ -39,9 +39,9 @@ public final class SimulatedExport {
   private final SimulatedCluster cluster;
   private final Scheduler scheduler;
   private final RandomGenerator random;
-  private final List<SimulatedNode> replicas;
+  private final List<HostedReplica> replicas;
   private final ShardRequest fullScan;
-  private final Set<SimulatedNode> scannedReplicas = new HashSet<>();
+  private final Set<HostedReplica> scannedReplicas = new HashSet<>();
   private byte @Nullable [] expectedRows;
   private long leaseNanos = LEASE_NANOS;
 
@@ -55,10 +55,10 @@ public final class SimulatedExport {
   }
 
   /** Retains the newest cut on {@code holders}, and from then on renews and scans it. */
-  public void start(List<SimulatedNode> holders) {
+  public void start(List<HostedReplica> holders) {
     long position =
         replicas.stream()
-            .map(SimulatedNode::findStatus)
+            .map(HostedReplica::findStatus)
             .filter(Objects::nonNull)
             .mapToLong(NodeStatus::closedPosition)
             .max()
@@ -68,14 +68,14 @@ public final class SimulatedExport {
     RetentionOptions terms =
         RetentionOptions.createForExport(
             SNAPSHOT_ID, "export", LEASE_NANOS, RetentionOptions.DEFAULT_DISK_BUDGET_BYTES);
-    for (SimulatedNode holder : holders) {
+    for (HostedReplica holder : holders) {
       callReplica(holder, new Request.RetainSnapshot(options, terms, true), _ -> {});
       callReplica(holder, new Request.Read(options, fullScan), reply -> checkRows(holder, reply));
     }
     scheduler.schedule(INTERVAL_NANOS, this::renewAndScan);
   }
 
-  public List<SimulatedNode> getHolders() {
+  public List<HostedReplica> getHolders() {
     return replicas.stream()
         .filter(replica -> findCut(replica).anyMatch(RetainedSnapshotStatus::durable))
         .toList();
@@ -83,7 +83,7 @@ public final class SimulatedExport {
 
   /** Describes a site that has no holder while another has one, or a holder not yet scanned. */
   public @Nullable String findMissingHolder() {
-    List<SimulatedNode> holders = getHolders();
+    List<HostedReplica> holders = getHolders();
     long siteCount =
         holders.stream().map(replica -> replica.getMachine().getSite()).distinct().count();
     if (!holders.isEmpty() && siteCount < SimulatedCluster.SITES.size()) {
@@ -112,7 +112,7 @@ public final class SimulatedExport {
         .orElse(null);
   }
 
-  private static Stream<RetainedSnapshotStatus> findCut(SimulatedNode replica) {
+  private static Stream<RetainedSnapshotStatus> findCut(HostedReplica replica) {
     return Optional.ofNullable(replica.findStatus()).stream()
         .flatMap(status -> status.retainedSnapshots().stream())
         .filter(cut -> cut.id() == SNAPSHOT_ID);
@@ -125,7 +125,7 @@ public final class SimulatedExport {
     scheduler.schedule(INTERVAL_NANOS, this::renewAndScan);
     sendLeases();
     scannedReplicas.retainAll(getHolders());
-    for (SimulatedNode replica : getHolders()) {
+    for (HostedReplica replica : getHolders()) {
       callReplica(
           replica,
           new Request.ScanSnapshot(SNAPSHOT_ID, false, fullScan),
@@ -143,7 +143,7 @@ public final class SimulatedExport {
   }
 
   /** Returns whether {@code reply} has rows. */
-  private boolean checkRows(SimulatedNode replica, Reply reply) {
+  private boolean checkRows(HostedReplica replica, Reply reply) {
     if (!(reply instanceof Reply.Rows(Page page, _))) {
       return false;
     }
@@ -156,7 +156,7 @@ public final class SimulatedExport {
   }
 
   /** Borrows the process and the network of a running router. */
-  private void callReplica(SimulatedNode replica, Request request, Consumer<Reply> callback) {
+  private void callReplica(HostedReplica replica, Request request, Consumer<Reply> callback) {
     List<SimulatedRouter> routers =
         cluster.getRouters().stream().filter(router -> router.findGateway() != null).toList();
     if (!routers.isEmpty()) {

@@ -44,14 +44,14 @@ public final class SimulatedRouter extends Member {
   }
 
   /**
-   * Sends {@code requests} on one new link to {@code node}, past all of the router's own choices.
+   * Sends {@code requests} on one new link to {@code replica}, past all of the router's own
+   * choices.
    */
-  public void call(SimulatedNode node, List<Request> requests, Consumer<Reply> callback) {
+  public void call(HostedReplica replica, List<Request> requests, Consumer<Reply> callback) {
     Program current = requireNonNull(program);
     SimulatedProcess process = current.gateway().process();
     NodeLink link =
-        new NodeLink(
-            node.getMachine().getId(), process, current.network(), current.clock(), _ -> {});
+        new NodeLink(replica.getSpec().id(), process, current.network(), current.clock(), _ -> {});
     Consumer<Reply> onReply =
         reply -> {
           if (link.getPendingCount() == 0) {

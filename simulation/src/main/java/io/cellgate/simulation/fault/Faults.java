@@ -4,13 +4,15 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.simulation.cluster.DataDirectory;
+import io.cellgate.simulation.cluster.HostedReplica;
 import io.cellgate.simulation.cluster.Member;
 import io.cellgate.simulation.cluster.SimulatedCluster;
 import io.cellgate.simulation.cluster.SimulatedNode;
-import io.cellgate.simulation.cluster.SimulatedNode.DataDirectory;
 import io.cellgate.simulation.cluster.SimulatedRouter;
 import io.cellgate.simulation.runtime.Machine;
 import io.cellgate.simulation.runtime.Scheduler;
+import io.cellgate.simulation.runtime.SimulatedEngineFiles;
 import io.cellgate.simulation.runtime.SimulatedNetwork;
 import io.cellgate.transport.Service;
 import java.util.ArrayList;
@@ -58,16 +60,16 @@ final class Faults {
       case DUPLICATION -> duplicateMessages();
       case SLOW_DISK -> applyToEach(targets.drawNodes(), this::slowDisk);
       case FULL_DISK -> applyToEach(targets.drawNodes(), node -> fillDisk(node.getData()));
-      case ENGINE_STALL -> applyToEach(targets.drawNodes(), node -> stallEngine(node.getData()));
-      case APPLY_LAG -> applyToEach(targets.drawNodes(), this::delayApply);
+      case ENGINE_STALL -> applyToEach(targets.drawReplicas(), Faults::stallEngine);
+      case APPLY_LAG -> applyToEach(targets.drawReplicas(), this::delayApply);
       case OLD_DISK -> applyToEach(targets.drawNodes(), this::restoreLater);
       case EMPTY_DISK -> applyToEach(targets.drawNodes(), this::wipeDisk);
       case CORRUPT_LOG ->
-          applyToEach(targets.drawReplicas(1), node -> loseData(node, node::corruptLog));
+          applyToEach(targets.drawNodesOfShard(1), node -> loseData(node, node::corruptLog));
       case DISK_LOSS_IN_QUORUM -> loseDiskInQuorum(durationNanos);
       case DEPOSED_PRIMARY -> deposeUnnoticed();
       case PRIMARY_TRANSFER -> applyToEach(List.of(targets.drawPrimary()), this::transferPrimary);
-      case DRAIN -> applyToEach(targets.drawNodes(), Faults::drainNode);
+      case DRAIN -> applyToEach(targets.drawReplicas(), Faults::drainReplica);
       case RESOLVE_DELAY -> delayResolves(targets.drawElement(cluster.getRouters()));
       case LONG_IN_DOUBT -> keepInDoubt();
       case COMMIT_STEP -> injectAtCommitStep(durationNanos);
@@ -79,13 +81,12 @@ final class Faults {
     };
   }
 
-  private <T extends Member> Cancellable applyToEach(
-      List<T> members, Function<T, Cancellable> fault) {
+  private <T> Cancellable applyToEach(List<T> members, Function<T, Cancellable> fault) {
     List<Cancellable> started = traceTargets(members).stream().map(fault).toList();
     return () -> started.forEach(Cancellable::cancel);
   }
 
-  private <T extends Member> List<T> traceTargets(List<T> members) {
+  private <T> List<T> traceTargets(List<T> members) {
     if (scheduler.isTracing()) {
       scheduler.trace("fault targets " + members);
     }
@@ -166,15 +167,16 @@ final class Faults {
     return () -> data.setFull(false);
   }
 
-  private static Cancellable stallEngine(DataDirectory data) {
-    data.engine().setStalled(true);
-    return () -> data.engine().setStalled(false);
+  private static Cancellable stallEngine(HostedReplica replica) {
+    SimulatedEngineFiles files = replica.getEngineFiles();
+    files.setStalled(true);
+    return () -> files.setStalled(false);
   }
 
-  private Cancellable delayApply(SimulatedNode node) {
+  private Cancellable delayApply(HostedReplica replica) {
     long delayNanos = MILLISECONDS.toNanos(100L << random.nextInt(8));
-    node.execute(shardNode -> shardNode.setApplyDelay(delayNanos));
-    return () -> node.execute(shardNode -> shardNode.setApplyDelay(0));
+    replica.execute(running -> running.setApplyDelay(delayNanos));
+    return () -> replica.execute(running -> running.setApplyDelay(0));
   }
 
   private Cancellable restoreLater(SimulatedNode node) {
@@ -182,7 +184,7 @@ final class Faults {
     return () -> loseData(node, () -> node.replaceData(drawRestored(backup, node))).cancel();
   }
 
-  /** Sometimes restores only the log or only the engine, as a careless copy of files does. */
+  /** Sometimes restores only the log or only some engines, as a careless copy of files does. */
   private DataDirectory drawRestored(DataDirectory backup, SimulatedNode node) {
     if (random.nextInt(4) > 0) {
       return backup;
@@ -190,25 +192,30 @@ final class Faults {
     DataDirectory current = node.getData().createBackup();
     DataDirectory mixed =
         random.nextBoolean()
-            ? new DataDirectory(backup.log(), current.engine())
-            : new DataDirectory(current.log(), backup.engine());
+            ? new DataDirectory(backup.log(), current.engines())
+            : new DataDirectory(current.log(), mixEngines(backup, current));
     mixed.log().markCorrupted();
     return mixed;
   }
 
-  private Cancellable wipeDisk(SimulatedNode node) {
-    return loseData(node, () -> node.replaceData(DataDirectory.createEmpty()));
+  /** Returns one engine of {@code backup}, and each of the others from either directory. */
+  private List<SimulatedEngineFiles> mixEngines(DataDirectory backup, DataDirectory current) {
+    List<SimulatedEngineFiles> engines = new ArrayList<>(backup.engines());
+    for (int index = 1; index < engines.size(); index++) {
+      if (random.nextBoolean()) {
+        engines.set(index, current.engines().get(index));
+      }
+    }
+    return engines;
   }
 
-  /**
-   * Stops {@code node} and runs {@code corruption}, unless its shard can afford no more of that.
-   */
+  private Cancellable wipeDisk(SimulatedNode node) {
+    return loseData(node, node::wipeData);
+  }
+
+  /** Stops {@code node} and runs {@code corruption}, unless one of its shards is at its limit. */
   private Cancellable loseData(SimulatedNode node, Runnable corruption) {
-    long otherCount =
-        cluster.getReplicas(node.getShard()).stream()
-            .filter(replica -> !replica.equals(node) && replica.isMissingData())
-            .count();
-    if (otherCount >= MAX_REPLICAS_MISSING_DATA) {
+    if (!node.getReplicas().stream().allMatch(this::canLoseData)) {
       return Cancellable.NONE;
     }
     Cancellable restart = stopMember(node, random.nextBoolean());
@@ -217,20 +224,28 @@ final class Faults {
     return restart;
   }
 
+  private boolean canLoseData(HostedReplica replica) {
+    long otherCount =
+        cluster.getReplicas(replica.getShard()).stream()
+            .filter(other -> !other.equals(replica) && other.isMissingData())
+            .count();
+    return otherCount < MAX_REPLICAS_MISSING_DATA;
+  }
+
   private Cancellable loseDiskInQuorum(long durationNanos) {
-    List<SimulatedNode> replicas = targets.drawReplicas(SimulatedCluster.REPLICA_COUNT);
-    SimulatedNode target = replicas.get(2);
+    List<SimulatedNode> nodes = targets.drawNodesOfShard(SimulatedCluster.REPLICA_COUNT);
+    SimulatedNode target = nodes.get(2);
     Cancellable restore =
         random.nextBoolean() ? restoreLater(target) : () -> wipeDisk(target).cancel();
-    Cancellable[] partition = {partitionNodes(replicas.subList(0, 2))};
+    Cancellable[] partition = {partitionNodes(nodes.subList(0, 2))};
     Cancellable secondPhase =
         scheduler.schedule(
             durationNanos / 4,
             () -> {
               partition[0].cancel();
               network.resetConnections(
-                  (machine, _) -> SimulatedCluster.getMachines(replicas).contains(machine));
-              partition[0] = partitionNodes(replicas.subList(0, 3));
+                  (machine, _) -> SimulatedCluster.getMachines(nodes).contains(machine));
+              partition[0] = partitionNodes(nodes.subList(0, 3));
               restore.cancel();
             });
     return () -> {
@@ -248,7 +263,7 @@ final class Faults {
         scheduler.schedule(
             delayNanos,
             () -> {
-              SimulatedNode primary = targets.drawPrimary();
+              SimulatedNode primary = targets.drawPrimary().getNode();
               // Entries far above the router's clock leave the lease as the only check that can
               // refuse.
               primary.advanceClock(random.nextBoolean() ? SECONDS.toNanos(3) : 0);
@@ -267,15 +282,15 @@ final class Faults {
     return () -> repairs.forEach(Cancellable::cancel);
   }
 
-  private Cancellable transferPrimary(SimulatedNode node) {
+  private Cancellable transferPrimary(HostedReplica replica) {
     int replicaIndex = random.nextInt(SimulatedCluster.REPLICA_COUNT);
-    node.execute(shardNode -> shardNode.transferPrimary(replicaIndex));
+    replica.execute(running -> running.transferPrimary(replicaIndex));
     return Cancellable.NONE;
   }
 
-  private static Cancellable drainNode(SimulatedNode node) {
-    node.execute(shardNode -> shardNode.setDraining(true));
-    return () -> node.execute(shardNode -> shardNode.setDraining(false));
+  private static Cancellable drainReplica(HostedReplica replica) {
+    replica.execute(running -> running.setDraining(true));
+    return () -> replica.execute(running -> running.setDraining(false));
   }
 
   private Cancellable delayResolves(SimulatedRouter router) {
@@ -292,7 +307,7 @@ final class Faults {
             () ->
                 repairs.add(
                     applyToEach(
-                        targets.drawReplicas(SimulatedCluster.REPLICA_COUNT), Member::pause))));
+                        targets.drawNodesOfShard(SimulatedCluster.REPLICA_COUNT), Member::pause))));
     return () -> repairs.forEach(Cancellable::cancel);
   }
 

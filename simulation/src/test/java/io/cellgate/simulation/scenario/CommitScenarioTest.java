@@ -87,8 +87,9 @@ final class CommitScenarioTest extends Scenario {
 
   /** CockroachDB advisory 131639. */
   @Test
+  @OneReplicaPerNode
   void outcomeOutlivesItsRetentionWhileAParticipantCannotResolve() {
-    injectFaultAt(CommitStep.RESOLVE, 1, _ -> cluster.getReplicas(1).forEach(Member::losePower));
+    injectFaultAt(CommitStep.RESOLVE, 1, _ -> cluster.getNodes(1).forEach(Member::losePower));
     assertThat(run("a", planWrite(X, Y)).getOutcome()).isEqualTo(Outcome.COMMITTED);
     for (int second = 0; second < 30; second++) {
       run("a", planWrite(new Row(0, 2)));
@@ -170,9 +171,10 @@ final class CommitScenarioTest extends Scenario {
 
   /** tikv/tikv#13930. */
   @Test
+  @OneReplicaPerNode
   void inDoubtTransactionBlocksOnlyItsOwnRows() {
     Row otherRow = new Row(0, 2);
-    injectFaultAt(CommitStep.PREPARE, 2, _ -> cluster.getReplicas(1).forEach(Member::losePower));
+    injectFaultAt(CommitStep.PREPARE, 2, _ -> cluster.getNodes(1).forEach(Member::losePower));
     start("a", planWrite(X, Y));
     runForMillis(6000);
     long token = run("b", planWrite(otherRow)).getPosition();
@@ -212,6 +214,7 @@ final class CommitScenarioTest extends Scenario {
   }
 
   @Test
+  @OneReplicaPerNode
   void pagedScanDoesNotSkipAnOldCommitThatResolvesAboveItsCut() {
     Row lastRow = new Row(0, 8);
     run("a", planWrite(X));
@@ -231,6 +234,7 @@ final class CommitScenarioTest extends Scenario {
   }
 
   @Test
+  @OneReplicaPerNode
   void cacheDoesNotAnswerPastAnOldCommitThatIsStillInDoubt() {
     for (int round = 0; round < 700; round++) {
       scheduler.schedule(
@@ -256,7 +260,7 @@ final class CommitScenarioTest extends Scenario {
     while (!write.isFinished()) {
       runForMillis(1);
     }
-    cluster.getReplicas(1).forEach(Member::losePower);
+    cluster.getNodes(1).forEach(Member::losePower);
     assertThat(write.getError()).isNull();
     return write;
   }
@@ -298,7 +302,7 @@ final class CommitScenarioTest extends Scenario {
                 Statement.create(firstOperation, X),
                 Statement.create(Kind.LOCK, Y).withDelay(SECONDS.toNanos(4))));
     runForMillis(500);
-    getReplica(0, 0).losePower();
+    getNode(0, 0).losePower();
     runUntilSuccessful("c", planWrite(X, Y));
     runForMillis(5000);
 

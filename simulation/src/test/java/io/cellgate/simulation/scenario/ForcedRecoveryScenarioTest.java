@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.node.Replica;
 import io.cellgate.simulation.cluster.ClusterConfig;
+import io.cellgate.simulation.cluster.DataDirectory;
 import io.cellgate.simulation.cluster.Member;
 import io.cellgate.simulation.cluster.SimulatedCluster;
 import io.cellgate.simulation.cluster.SimulatedNode;
-import io.cellgate.simulation.cluster.SimulatedNode.DataDirectory;
 import io.cellgate.simulation.fault.CommitStep;
 import io.cellgate.simulation.runtime.Machine;
 import io.cellgate.simulation.runtime.SimulatedProcess;
@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Shard 1 loses its PREPARE in a forced recovery. Shards 0 and 2 must still agree. */
+@OneReplicaPerNode
 final class ForcedRecoveryScenarioTest extends Scenario {
   private static final Row Z = new Row(2, 0);
 
@@ -31,7 +32,7 @@ final class ForcedRecoveryScenarioTest extends Scenario {
 
   @BeforeEach
   void backUpShard() {
-    backups = cluster.getReplicas(1).stream().map(node -> node.getData().createBackup()).toList();
+    backups = cluster.getNodes(1).stream().map(node -> node.getData().createBackup()).toList();
   }
 
   /** The history lacks an acknowledged write by design, so only what is in doubt is checked. */
@@ -44,22 +45,22 @@ final class ForcedRecoveryScenarioTest extends Scenario {
   }
 
   private void recoverFromBackups() {
-    cluster.getReplicas(1).forEach(Member::losePower);
+    cluster.getNodes(1).forEach(Member::losePower);
     for (int index = 0; index < 3; index++) {
-      SimulatedNode node = getReplica(1, index);
+      SimulatedNode node = getNode(1, index);
       node.replaceData(backups.get(index));
       node.start();
     }
     runForMillis(1000);
-    cluster.getReplicas(1).forEach(node -> node.execute(Replica::acceptDataLoss));
+    cluster.getReplicas(1).forEach(replica -> replica.execute(Replica::acceptDataLoss));
     runForMillis(5000);
     assertThat(cluster.findPrimary(1)).isNotNull();
   }
 
   /** Blocks all traffic between the replicas of two shards. */
   private Cancellable separateShards(int first, int second) {
-    Set<Machine> left = SimulatedCluster.getMachines(cluster.getReplicas(first));
-    Set<Machine> right = SimulatedCluster.getMachines(cluster.getReplicas(second));
+    Set<Machine> left = SimulatedCluster.getMachines(cluster.getNodes(first));
+    Set<Machine> right = SimulatedCluster.getMachines(cluster.getNodes(second));
     return cluster
         .getNetwork()
         .partition((sender, receiver) ->
@@ -74,7 +75,7 @@ final class ForcedRecoveryScenarioTest extends Scenario {
         CommitStep.RESOLVE,
         1,
         router -> {
-          cluster.getReplicas(1).forEach(Member::losePower);
+          cluster.getNodes(1).forEach(Member::losePower);
           router.kill();
         });
     start("a", planWrite(X, Y, Z));

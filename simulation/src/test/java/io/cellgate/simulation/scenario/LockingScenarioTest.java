@@ -62,12 +62,13 @@ final class LockingScenarioTest extends Scenario {
     "SUM_FOR_UPDATE, 1",
     "SUM, 1"
   })
+  @OneReplicaPerNode
   void preparedLocksSurviveAFailoverOfAShardWithoutWrites(Action action, int counter) {
     increment("c", 0, 0);
     ScriptedTransaction holder = begin("b", SERIALIZABLE);
     assertThat(holder.run(action, counter, 0)).doesNotContain("error");
     assertThat(holder.run(INCREMENT, 0, 1)).isEqualTo("0");
-    cluster.getReplicas(1).forEach(replica -> addFault(replica.pause()));
+    cluster.getNodes(1).forEach(node -> addFault(node.pause()));
     holder.startCommit();
     runForMillis(200);
     failOver();
@@ -88,7 +89,7 @@ final class LockingScenarioTest extends Scenario {
     assertThat(waiter.run(INCREMENT, 1, 1)).isEqualTo("0");
     waiter.start(GET_FOR_SHARE, 0, 0);
     runForMillis(100);
-    getReplica(1, 0).advanceClock(MILLISECONDS.toNanos(300));
+    getNode(1, 0).advanceClock(MILLISECONDS.toNanos(300));
     assertThat(holder.run(INCREMENT, 0, 1)).isEqualTo("0");
     assertThat(holder.commit()).isEqualTo(COMMITTED);
 
@@ -165,7 +166,7 @@ final class LockingScenarioTest extends Scenario {
   @ParameterizedTest
   @CsvSource({"0", "20000"})
   void transactionThatOnlyReadsKeepsItsSnapshotOnAShardThatItReadsLate(long idleMillis) {
-    getReplica(1, 0).advanceClock(MILLISECONDS.toNanos(300));
+    getNode(1, 0).advanceClock(MILLISECONDS.toNanos(300));
     increment("b", 0, 0, 1);
     ScriptedTransaction reader = begin("c", REPEATABLE_READ);
     assertThat(reader.run(SUM, 0, 0)).isEqualTo("1");
@@ -182,7 +183,7 @@ final class LockingScenarioTest extends Scenario {
   void snapshotCoversAWriteAcknowledgedAboveItsRoutersClock() {
     Cancellable pause = getRouter("c").pause();
     ScriptedTransaction reader = begin("c", REPEATABLE_READ).start(SUM, 0, 0);
-    getReplica(1, 0).advanceClock(MILLISECONDS.toNanos(500));
+    getNode(1, 0).advanceClock(MILLISECONDS.toNanos(500));
     increment("b", 0, 1);
     pause.cancel();
 
@@ -203,7 +204,7 @@ final class LockingScenarioTest extends Scenario {
 
   /** Replaces the primary of shard 0. */
   private void failOver() {
-    getReplica(0, 0).crash();
+    getNode(0, 0).crash();
     runUntilSuccessful("c", planWrite(X));
   }
 }

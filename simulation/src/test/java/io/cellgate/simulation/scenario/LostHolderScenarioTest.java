@@ -3,8 +3,8 @@ package io.cellgate.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.simulation.cluster.HostedReplica;
 import io.cellgate.simulation.cluster.SimulatedExport;
-import io.cellgate.simulation.cluster.SimulatedNode;
 import io.cellgate.simulation.workload.Row;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
@@ -13,19 +13,29 @@ import java.util.SplittableRandom;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The holders of an export's cut replace those that are lost. Every scan's rows are compared. */
 class LostHolderScenarioTest extends Scenario {
-  private final SimulatedExport export =
-      new SimulatedExport(cluster, scheduler, new SplittableRandom(1), 0);
-  private final SimulatedNode primary = getReplica(0, 0);
-  private final SimulatedNode firstInB = getReplica(0, 1);
-  private final SimulatedNode replicaInA = getReplica(0, 2);
-  private final SimulatedNode secondInB = getReplica(0, 3);
-  private final SimulatedNode replicaInC = getReplica(0, 4);
+  private SimulatedExport export;
+  private HostedReplica primary;
+  private HostedReplica firstInB;
+  private HostedReplica replicaInA;
+  private HostedReplica secondInB;
+  private HostedReplica replicaInC;
+
+  @BeforeEach
+  void createExport() {
+    export = new SimulatedExport(cluster, scheduler, new SplittableRandom(1), 0);
+    primary = getReplica(0, 0);
+    firstInB = getReplica(0, 1);
+    replicaInA = getReplica(0, 2);
+    secondInB = getReplica(0, 3);
+    replicaInC = getReplica(0, 4);
+  }
 
   @AfterEach
   void releaseCut() {
@@ -38,7 +48,7 @@ class LostHolderScenarioTest extends Scenario {
   @Test
   void cutSurvivesTheSuccessiveLossOfEveryOriginalHolder() {
     startExport(replicaInA, secondInB, replicaInC);
-    for (SimulatedNode holder : List.of(replicaInA, secondInB, replicaInC)) {
+    for (HostedReplica holder : List.of(replicaInA, secondInB, replicaInC)) {
       run("a", planWrite(X, Y));
       wipeReplica(holder);
       waitForHolders();
@@ -48,12 +58,12 @@ class LostHolderScenarioTest extends Scenario {
 
   @Test
   void siteThatWasDownAtTheStartGetsTheCutAndOutlastsTheOthers() {
-    replicaInC.crash();
+    replicaInC.getNode().crash();
     startExport(replicaInA, secondInB);
     truncateLog();
     assertThat(export.getHolders()).containsExactly(replicaInA, secondInB);
 
-    replicaInC.start();
+    replicaInC.getNode().start();
     waitForHolders();
     wipeReplica(replicaInA);
     wipeReplica(secondInB);
@@ -77,8 +87,8 @@ class LostHolderScenarioTest extends Scenario {
 
   @Test
   void replicaWithAFullDiskLeavesTheCutToItsNeighbor() {
-    secondInB.getData().engine().setFull(true);
-    addFault(() -> secondInB.getData().engine().setFull(false));
+    secondInB.getEngineFiles().setFull(true);
+    addFault(() -> secondInB.getEngineFiles().setFull(false));
     startExport(replicaInA, replicaInC);
     waitForHolders();
     assertThat(export.getHolders()).containsExactly(firstInB, replicaInA, replicaInC);
@@ -87,7 +97,7 @@ class LostHolderScenarioTest extends Scenario {
   @Test
   void corruptedHolderSendsNoChunkAndReceivesTheCutAgain() {
     startExport(replicaInA, secondInB, replicaInC);
-    replicaInC.getData().engine().corruptCheckpoints();
+    replicaInC.getEngineFiles().corruptCheckpoints();
     Reply reply =
         callDirectly(
             replicaInC,
@@ -107,9 +117,9 @@ class LostHolderScenarioTest extends Scenario {
     simulation.waitUntilSolved(() -> receivedBytes.sum() > 0 ? null : "no chunk was received");
     assertThat(export.getHolders()).doesNotContain(replicaInC);
 
-    getReplica(0, replicaIndex).losePower();
+    getNode(0, replicaIndex).losePower();
     runForMillis(500);
-    getReplica(0, replicaIndex).start();
+    getNode(0, replicaIndex).start();
     simulation.waitUntilIdle();
     waitForHolders();
   }
@@ -118,8 +128,8 @@ class LostHolderScenarioTest extends Scenario {
   void receivedCutSurvivesAPowerLoss() {
     startExport(replicaInA, secondInB);
     waitForHolders();
-    replicaInC.losePower();
-    replicaInC.start();
+    replicaInC.getNode().losePower();
+    replicaInC.getNode().start();
     runForMillis(1000);
     waitForHolders();
     assertThat(countReceivedCuts()).isEqualTo(1);
@@ -128,7 +138,7 @@ class LostHolderScenarioTest extends Scenario {
   @Test
   void holderThatMissedTheReleaseDropsTheCutInsteadOfSpreadingIt() {
     startExport(replicaInA, secondInB, replicaInC);
-    Cancellable partition = cluster.isolate(List.of(replicaInC));
+    Cancellable partition = cluster.isolate(List.of(replicaInC.getNode()));
     runForMillis(3000);
     export.releaseCut();
     runForMillis(10_000);
@@ -139,7 +149,7 @@ class LostHolderScenarioTest extends Scenario {
     assertThat(countReceivedCuts()).isZero();
   }
 
-  private void startExport(SimulatedNode... holders) {
+  private void startExport(HostedReplica... holders) {
     run(
         "a",
         planWrite(IntStream.range(0, 12).mapToObj(key -> new Row(0, key)).toArray(Row[]::new)));
@@ -148,9 +158,9 @@ class LostHolderScenarioTest extends Scenario {
     assertThat(export.getHolders()).contains(holders);
   }
 
-  private static void wipeReplica(SimulatedNode replica) {
-    replica.replaceData(SimulatedNode.DataDirectory.createEmpty());
-    replica.start();
+  private static void wipeReplica(HostedReplica replica) {
+    replica.getNode().wipeData();
+    replica.getNode().start();
   }
 
   private void waitForHolders() {

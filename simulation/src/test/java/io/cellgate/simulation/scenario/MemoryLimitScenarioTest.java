@@ -8,7 +8,7 @@ import io.cellgate.core.error.ClusterError;
 import io.cellgate.node.NodeLimits;
 import io.cellgate.node.NodeStatus;
 import io.cellgate.simulation.cluster.ClusterConfig;
-import io.cellgate.simulation.cluster.SimulatedNode;
+import io.cellgate.simulation.cluster.HostedReplica;
 import io.cellgate.simulation.workload.ListProgram;
 import io.cellgate.simulation.workload.Row;
 import io.cellgate.transport.protocol.Reply;
@@ -33,7 +33,7 @@ final class MemoryLimitScenarioTest extends Scenario {
 
   @Test
   void largeRequestsThatWaitAreLimitedAndReleaseTheirMemory() {
-    SimulatedNode replica = getReplica(0, 2);
+    HostedReplica replica = getReplica(0, 2);
     long futurePosition = replica.findStatus().closedPosition() + SECONDS.toNanos(100);
     Request read =
         new Request.Read(
@@ -57,7 +57,7 @@ final class MemoryLimitScenarioTest extends Scenario {
       start("a", planWrite(new Row(0, round % 16)));
       runForMillis(25);
     }
-    for (SimulatedNode replica : cluster.getReplicas(0)) {
+    for (HostedReplica replica : cluster.getReplicas(0)) {
       NodeStatus status = replica.findStatus();
       assertThat(status.lagNanos()).isLessThan(MILLISECONDS.toNanos(100));
       assertThat(status.historyBytes()).isGreaterThan(LIMITS.historyBytes());

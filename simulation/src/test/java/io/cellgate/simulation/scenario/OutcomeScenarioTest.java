@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.simulation.cluster.HostedReplica;
 import io.cellgate.simulation.cluster.Liveness;
 import io.cellgate.simulation.cluster.Member;
 import io.cellgate.simulation.cluster.SimulatedCluster;
-import io.cellgate.simulation.cluster.SimulatedNode;
 import io.cellgate.simulation.fault.CommitStep;
 import io.cellgate.simulation.runtime.Machine;
 import io.cellgate.simulation.runtime.SimulatedProcess;
@@ -52,8 +52,9 @@ final class OutcomeScenarioTest extends Scenario {
   }
 
   @Test
+  @OneReplicaPerNode
   void outcomesDoNotAccumulateWhileAThirdShardIsDownWithATransactionInDoubt() {
-    injectFaultAt(CommitStep.PREPARE, 2, _ -> cluster.getReplicas(2).forEach(Member::losePower));
+    injectFaultAt(CommitStep.PREPARE, 2, _ -> cluster.getNodes(2).forEach(Member::losePower));
     start("a", planWrite(new Row(0, 2), Z));
     runForMillis(1000);
 
@@ -69,10 +70,11 @@ final class OutcomeScenarioTest extends Scenario {
   }
 
   @Test
+  @OneReplicaPerNode
   void commitIsKeptForAParticipantWhoseLastReportIsOlder() {
     run("a", planWrite(X, Y));
     waitUntilOutcomesAreDeleted();
-    injectFaultAt(CommitStep.RESOLVE, 1, _ -> cluster.getReplicas(1).forEach(Member::losePower));
+    injectFaultAt(CommitStep.RESOLVE, 1, _ -> cluster.getNodes(1).forEach(Member::losePower));
     assertThat(run("a", planWrite(X, Y)).getError()).isNull();
     runForMillis(8000);
     heal();
@@ -82,6 +84,7 @@ final class OutcomeScenarioTest extends Scenario {
   }
 
   @Test
+  @OneReplicaPerNode
   void commitIsKeptWhileARelayedReportListsItAsInDoubt() {
     separateShards(0, 1);
     assertThat(run("b", planWrite(X, Y)).getError()).isNull();
@@ -101,12 +104,13 @@ final class OutcomeScenarioTest extends Scenario {
   }
 
   @Test
+  @OneReplicaPerNode
   void appendedResolveIsNotReported() {
     separateShards(0, 1);
     getRouter("a").setResolveDelay(SECONDS.toNanos(60));
     long commitPosition = run("a", planWrite(X, Y)).getPosition();
     runForMillis(2000);
-    SimulatedNode primary = getPrimary(1);
+    HostedReplica primary = getPrimary(1);
     isolateFromPeers(primary);
     TransactionId id = commitIds.getLast();
     getRouter("b").call(primary, List.of(new Request.Resolve(id, commitPosition)), _ -> {});
@@ -134,7 +138,7 @@ final class OutcomeScenarioTest extends Scenario {
     assertThat(collectAnswers(createPrepare(id))).containsExactly(Outcome.State.ABORTED);
     assertThat(countOutcomes(0)).isZero();
 
-    getPrimary(0).losePower();
+    getPrimary(0).getNode().losePower();
     runForMillis(5000);
 
     assertThat(callDirectly(getPrimary(0), createPrepare(id))).isInstanceOf(Reply.Failed.class);
@@ -160,6 +164,7 @@ final class OutcomeScenarioTest extends Scenario {
   }
 
   @Test
+  @OneReplicaPerNode
   void participantAbortsWhenTheMissingPrepareHasExpired() {
     separateShards(0, 1);
     injectFaultAt(CommitStep.PREPARE, 1, SimulatedProcess::kill);
@@ -200,7 +205,7 @@ final class OutcomeScenarioTest extends Scenario {
     getRouter("a").setResolveDelay(SECONDS.toNanos(7));
     long commitPosition = run("a", planWrite(X, Y)).getPosition();
     runForMillis(300);
-    SimulatedNode follower = getReplica(0, 2);
+    HostedReplica follower = getReplica(0, 2);
     isolateFromPeers(follower);
     runForMillis(5000);
 
@@ -241,8 +246,8 @@ final class OutcomeScenarioTest extends Scenario {
   }
 
   private void separateShards(int first, int second) {
-    Set<Machine> left = SimulatedCluster.getMachines(cluster.getReplicas(first));
-    Set<Machine> right = SimulatedCluster.getMachines(cluster.getReplicas(second));
+    Set<Machine> left = SimulatedCluster.getMachines(cluster.getNodes(first));
+    Set<Machine> right = SimulatedCluster.getMachines(cluster.getNodes(second));
     addFault(
         cluster
             .getNetwork()
@@ -263,7 +268,7 @@ final class OutcomeScenarioTest extends Scenario {
     return getPrimary(shard).findStatus().outcomeCount();
   }
 
-  private SimulatedNode getPrimary(int shard) {
+  private HostedReplica getPrimary(int shard) {
     return cluster.findPrimary(shard);
   }
 }

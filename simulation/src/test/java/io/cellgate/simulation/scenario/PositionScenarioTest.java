@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.shard.Cluster;
+import io.cellgate.simulation.cluster.HostedReplica;
 import io.cellgate.simulation.cluster.Member;
 import io.cellgate.simulation.cluster.SimulatedCluster;
-import io.cellgate.simulation.cluster.SimulatedNode;
 import io.cellgate.simulation.runtime.Machine;
 import io.cellgate.simulation.workload.Operation.Kind;
 import io.cellgate.simulation.workload.SessionPlan;
@@ -26,7 +26,7 @@ final class PositionScenarioTest extends Scenario {
   /** cockroachdb/cockroach#66512. */
   @Test
   void primaryAfterSiteLossWritesAboveEveryCutServed() {
-    getReplica(0, 0).advanceClock(SECONDS.toNanos(60));
+    getNode(0, 0).advanceClock(SECONDS.toNanos(60));
     SessionRecord read =
         run("a", planRead(Mode.CUT, X).withToken(run("a", planWrite(X)).getPosition()));
     cluster.getMembers("a").forEach(Member::losePower);
@@ -66,7 +66,7 @@ final class PositionScenarioTest extends Scenario {
     for (int round = 1; round <= 20; round++) {
       int replicaIndex = round % SimulatedCluster.REPLICA_COUNT;
       cluster
-          .getNodes()
+          .getReplicas()
           .forEach(replica -> replica.execute(node -> node.transferPrimary(replicaIndex)));
       runForMillis(700);
     }
@@ -132,7 +132,7 @@ final class PositionScenarioTest extends Scenario {
     long oldPosition = run("a", planWrite(X)).getPosition();
     long newPosition = run("a", planWrite(X)).getPosition();
     runForMillis(5500);
-    SimulatedNode replica = getReplica(0, 1);
+    HostedReplica replica = getReplica(0, 1);
 
     assertThat(readDirectly(replica, newPosition, Cluster.MAX_STALENESS_NANOS))
         .isInstanceOf(Reply.Rows.class);

@@ -8,10 +8,10 @@ import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.node.NodeStatus;
+import io.cellgate.simulation.cluster.HostedReplica;
 import io.cellgate.simulation.cluster.Member;
 import io.cellgate.simulation.cluster.SimulatedCluster;
 import io.cellgate.simulation.cluster.SimulatedNode;
-import io.cellgate.simulation.cluster.SimulatedNode.DataDirectory;
 import io.cellgate.simulation.workload.ListProgram;
 import io.cellgate.simulation.workload.Operation.Kind;
 import io.cellgate.simulation.workload.Row;
@@ -37,7 +37,7 @@ final class ReplicaScenarioTest extends Scenario {
   @Test
   void replicaDefersReadsWhileItsConnectionToTheRouterIsFull() {
     int readCount = 60_000;
-    SimulatedNode replica = getReplica(0, 2);
+    HostedReplica replica = getReplica(0, 2);
     long position = run("a", planWrite(X)).getPosition();
     runForMillis(200);
     addFault(
@@ -65,7 +65,7 @@ final class ReplicaScenarioTest extends Scenario {
   /** CockroachDB advisory 64325. */
   @Test
   void replicaWhoseStateWasReplacedDoesNotAnswerAnOlderCut() {
-    SimulatedNode replica = getReplica(0, 4);
+    HostedReplica replica = getReplica(0, 4);
     long position = run("a", planWrite(X)).getPosition();
     runForMillis(500);
     assertThat(readDirectly(replica, position, Request.ReadOptions.UNCHECKED))
@@ -85,13 +85,13 @@ final class ReplicaScenarioTest extends Scenario {
   /** yugabyte/yugabyte-db#456. */
   @Test
   void restartedReplicaAnswersNothingFromItsFlushedFilesAlone() {
-    SimulatedNode replica = getReplica(0, 4);
+    HostedReplica replica = getReplica(0, 4);
     runForMillis(10_000);
     long position = run("a", planWrite(X)).getPosition();
     runForMillis(500);
     isolateFromPeers(replica);
-    replica.crash();
-    replica.start();
+    replica.getNode().crash();
+    replica.getNode().start();
     runForMillis(100);
 
     assertThat(readDirectly(replica, position, Cluster.MAX_STALENESS_NANOS))
@@ -105,7 +105,7 @@ final class ReplicaScenarioTest extends Scenario {
   /** yugabyte/yugabyte-db#4868. */
   @Test
   void replicaThatHearsItsPrimaryButAppliesLateIsNotFresh() {
-    SimulatedNode replica = getReplica(0, 4);
+    HostedReplica replica = getReplica(0, 4);
     delayApply(replica, 20);
     run("a", planWrite(X));
     runForMillis(6000);
@@ -130,7 +130,7 @@ final class ReplicaScenarioTest extends Scenario {
   /** vitessio/vitess#18685. */
   @Test
   void primaryStepsDownWithoutAnyReplica() {
-    cluster.getReplicas(0).subList(1, SimulatedCluster.REPLICA_COUNT).forEach(Member::losePower);
+    cluster.getNodes(0).subList(1, SimulatedCluster.REPLICA_COUNT).forEach(Member::losePower);
     start("a", planWrite(X));
     runForMillis(2000);
 
@@ -167,7 +167,7 @@ final class ReplicaScenarioTest extends Scenario {
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
   void retainedSnapshotIsReleasedOnTheReplicaThatLostAHedge(int slowReplicaIndex) {
-    Cancellable pause = getReplica(0, slowReplicaIndex).pause();
+    Cancellable pause = getNode(0, slowReplicaIndex).pause();
     for (int count = 0; count < 8; count++) {
       start("b", planRead(Mode.LONG_SNAPSHOT, X));
     }
@@ -176,7 +176,7 @@ final class ReplicaScenarioTest extends Scenario {
     simulation.waitForSessions();
     runForMillis(1000);
 
-    assertThat(cluster.getNodes())
+    assertThat(cluster.getReplicas())
         .allMatch(replica -> replica.findStatus().retainedSnapshots().isEmpty());
   }
 
@@ -187,23 +187,23 @@ final class ReplicaScenarioTest extends Scenario {
         SessionPlan.create(
             Mode.LONG_SNAPSHOT, Statement.create(Kind.GET, X).withDelay(SECONDS.toNanos(5))));
     runForMillis(1000);
-    assertThat(cluster.getNodes())
+    assertThat(cluster.getReplicas())
         .anyMatch(replica -> !replica.findStatus().retainedSnapshots().isEmpty());
     getRouter("c").losePower();
     runForMillis(31_000);
 
-    assertThat(cluster.getNodes())
-        .allMatch(replica -> replica.getData().engine().getOpenReaderCount() == 0);
+    assertThat(cluster.getReplicas())
+        .allMatch(replica -> replica.getEngineFiles().getOpenReaderCount() == 0);
   }
 
   @Test
   void replicaCatchesUpBySnapshotOnceItsDiskHasSpace() {
-    SimulatedNode replica = getReplica(0, 4);
+    HostedReplica replica = getReplica(0, 4);
     truncateLog();
-    replica.replaceData(DataDirectory.createEmpty());
-    replica.getData().engine().setFull(true);
-    addFault(() -> replica.getData().engine().setFull(false));
-    replica.start();
+    replica.getNode().wipeData();
+    replica.getEngineFiles().setFull(true);
+    addFault(() -> replica.getEngineFiles().setFull(false));
+    replica.getNode().start();
     runForMillis(5000);
 
     assertThat(replica.findStatus().role()).isEqualTo(NodeStatus.Role.RECOVERING);
@@ -229,14 +229,14 @@ final class ReplicaScenarioTest extends Scenario {
   /** camunda/camunda#30290. */
   @Test
   void emptyDiskGivesReplicasThatMissedAWriteNoQuorum() {
-    List<SimulatedNode> replicas = cluster.getReplicas(0);
-    addFault(cluster.isolate(replicas.subList(3, 5)));
+    List<SimulatedNode> nodes = cluster.getNodes(0);
+    addFault(cluster.isolate(nodes.subList(3, 5)));
     runForMillis(3000);
     assertThat(run("a", planWrite(X)).getError()).isNull();
     heal();
-    addFault(cluster.isolate(replicas.subList(0, 2)));
-    replicas.get(2).replaceData(DataDirectory.createEmpty());
-    replicas.get(2).start();
+    addFault(cluster.isolate(nodes.subList(0, 2)));
+    nodes.get(2).wipeData();
+    nodes.get(2).start();
     runForMillis(10_000);
 
     assertThat(cluster.findPrimary(0)).isNull();
@@ -246,10 +246,10 @@ final class ReplicaScenarioTest extends Scenario {
 
   @Test
   void deposedPrimaryAnswersNoPrimaryRead() {
-    SimulatedNode oldPrimary = getReplica(0, 0);
+    HostedReplica oldPrimary = getReplica(0, 0);
     long snapshot = oldPrimary.findStatus().closedPosition();
     isolateFromPeers(oldPrimary);
-    Cancellable pause = oldPrimary.pause();
+    Cancellable pause = oldPrimary.getNode().pause();
     runUntilSuccessful("b", planWrite(X));
     // It reads the request from its socket before any timer tells it to step down.
     scheduler.schedule(MILLISECONDS.toNanos(100), pause::cancel);

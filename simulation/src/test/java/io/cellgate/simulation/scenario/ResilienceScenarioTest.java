@@ -7,9 +7,9 @@ import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.node.NodeStatus;
 import io.cellgate.simulation.cluster.ClusterConfig;
+import io.cellgate.simulation.cluster.HostedReplica;
 import io.cellgate.simulation.cluster.Member;
 import io.cellgate.simulation.cluster.SimulatedCluster;
-import io.cellgate.simulation.cluster.SimulatedNode;
 import io.cellgate.simulation.runtime.Machine;
 import io.cellgate.simulation.workload.Operation.Kind;
 import io.cellgate.simulation.workload.Row;
@@ -36,8 +36,8 @@ class ResilienceScenarioTest extends Scenario {
 
   @Test
   void drainingASiteRollsBackNoTransaction() {
-    SimulatedNode firstPrimary = getReplica(0, 0);
-    SimulatedNode secondPrimary = getReplica(1, 0);
+    HostedReplica firstPrimary = getReplica(0, 0);
+    HostedReplica secondPrimary = getReplica(1, 0);
     List<SessionRecord> transactions =
         runRounds(
             60,
@@ -102,12 +102,12 @@ class ResilienceScenarioTest extends Scenario {
 
   @Test
   void writeThatWaitedForALockSurvivesASecondFailover() {
-    getReplica(0, 0).crash();
+    getNode(0, 0).crash();
     runForMillis(200);
     start("b", planTwoWrites(X, new Row(0, 1), SECONDS.toNanos(10)));
     SessionRecord waiter = start("a", planWrite(X));
     runForMillis(5500);
-    getReplica(0, 1).crash();
+    getNode(0, 1).crash();
     simulation.waitForSessions();
 
     assertThat(waiter.getError()).isNull();
@@ -117,7 +117,7 @@ class ResilienceScenarioTest extends Scenario {
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
   void readsAvoidAPausedReplicaWithinASecond(int replicaIndex) {
-    addFault(getReplica(0, replicaIndex).pause());
+    addFault(getNode(0, replicaIndex).pause());
     List<SessionRecord> reads = runRounds(120, _ -> start("b", planRead(Mode.CUT, X)));
 
     assertThat(reads).allMatch(read -> read.isSuccessful() && getDurationMillis(read) <= 20);
@@ -140,7 +140,7 @@ class ResilienceScenarioTest extends Scenario {
 
   @Test
   void shardWithoutAQuorumStopsHoldingTheSiteCutBack() {
-    cluster.getReplicas(0).subList(0, 3).forEach(Member::crash);
+    cluster.getNodes(0).subList(0, 3).forEach(Member::crash);
     runForMillis(4000);
     run("c", planWrite(Y));
     runForMillis(500);
@@ -150,7 +150,7 @@ class ResilienceScenarioTest extends Scenario {
 
   @Test
   void shardWithoutAQuorumDelaysNoReadOfAnotherShard() {
-    cluster.getReplicas(0).subList(0, 3).forEach(Member::crash);
+    cluster.getNodes(0).subList(0, 3).forEach(Member::crash);
     List<SessionRecord> reads = runRounds(400, _ -> start("c", planRead(Mode.CUT, Y)));
 
     assertThat(reads).allMatch(read -> read.isSuccessful() && getDurationMillis(read) <= 10);
@@ -187,7 +187,7 @@ class ResilienceScenarioTest extends Scenario {
   @Test
   void stallOfEveryReplicaCausesNoElection() {
     long term = getReplica(0, 0).findStatus().replication().term();
-    List<Cancellable> pauses = cluster.getReplicas(0).stream().map(Member::pause).toList();
+    List<Cancellable> pauses = cluster.getNodes(0).stream().map(Member::pause).toList();
     runForMillis(1500);
     pauses.forEach(Cancellable::cancel);
     runForMillis(3000);
@@ -199,7 +199,7 @@ class ResilienceScenarioTest extends Scenario {
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
   void transactionIsNotRefusedByAReplicaThatHasJustCaughtUp(int replicaIndex) {
-    Cancellable pause = getReplica(0, replicaIndex).pause();
+    Cancellable pause = getNode(0, replicaIndex).pause();
     runForMillis(8000);
     Statement scan = Statement.create(Kind.SCAN, X);
     List<SessionRecord> reads =
@@ -232,7 +232,7 @@ class ResilienceScenarioTest extends Scenario {
     return sessions;
   }
 
-  private void drainReplica(SimulatedNode replica) {
+  private void drainReplica(HostedReplica replica) {
     replica.execute(node -> node.setDraining(true));
     addFault(() -> replica.execute(node -> node.setDraining(false)));
   }

@@ -5,11 +5,12 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.shard.Cluster;
-import io.cellgate.simulation.cluster.SimulatedNode;
+import io.cellgate.simulation.cluster.HostedReplica;
 import io.cellgate.simulation.workload.ListProgram;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.RetentionOptions;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Durable retained snapshots, asked for directly as an export does. */
@@ -19,7 +20,12 @@ class RetainedSnapshotScenarioTest extends Scenario {
   private static final Request SCAN =
       new Request.ScanSnapshot(SNAPSHOT_ID, true, ListProgram.createFullScan(0, Integer.MAX_VALUE));
 
-  private final SimulatedNode replica = getReplica(0, 4);
+  private HostedReplica replica;
+
+  @BeforeEach
+  void chooseReplica() {
+    replica = getReplica(0, 4);
+  }
 
   @Test
   void durableCutSurvivesWritesAndAPowerLossUntilItsLeaseExpires() {
@@ -28,21 +34,21 @@ class RetainedSnapshotScenarioTest extends Scenario {
     byte[] expected = getOutput(readDirectly(replica, position, Request.ReadOptions.UNCHECKED));
     assertThat(retainSnapshot(replica, position)).isInstanceOf(Reply.Reached.class);
 
-    replica.losePower();
-    replica.start();
+    replica.getNode().losePower();
+    replica.getNode().start();
     truncateLog();
     assertThat(getOutput(callDirectly(replica, SCAN))).isEqualTo(expected);
 
     runForMillis(LEASE_MILLIS);
     assertRefused(callDirectly(replica, SCAN), "its lease expired");
-    assertThat(replica.getData().engine().getOpenReaderCount()).isZero();
+    assertThat(replica.getEngineFiles().getOpenReaderCount()).isZero();
   }
 
   @Test
   void fullDiskRefusesTheCutAndNotTheReads() {
     long position = run("a", planWrite(X)).getPosition();
-    replica.getData().engine().setFull(true);
-    addFault(() -> replica.getData().engine().setFull(false));
+    replica.getEngineFiles().setFull(true);
+    addFault(() -> replica.getEngineFiles().setFull(false));
 
     assertRefused(retainSnapshot(replica, position), "its disk is full");
     assertThat(readDirectly(replica, position, Request.ReadOptions.UNCHECKED))
@@ -51,7 +57,7 @@ class RetainedSnapshotScenarioTest extends Scenario {
 
   @Test
   void primaryServesNoExport() {
-    SimulatedNode primary = getReplica(0, 0);
+    HostedReplica primary = getReplica(0, 0);
     assertThat(retainSnapshot(primary, run("a", planWrite(X)).getPosition()))
         .isInstanceOf(Reply.Reached.class);
 
@@ -70,7 +76,7 @@ class RetainedSnapshotScenarioTest extends Scenario {
     assertThat(callDirectly(replica, SCAN)).isInstanceOf(Reply.Rows.class);
   }
 
-  private Reply retainSnapshot(SimulatedNode replica, long position) {
+  private Reply retainSnapshot(HostedReplica replica, long position) {
     return callDirectly(
         replica,
         new Request.RetainSnapshot(

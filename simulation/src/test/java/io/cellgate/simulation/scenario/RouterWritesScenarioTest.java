@@ -66,7 +66,7 @@ final class RouterWritesScenarioTest extends Scenario {
     holdSiteCutBack();
     run("a", planWrite(X));
     // The new router hears of the lagging shard first, so its site cut starts below the write.
-    Set<Machine> replicas = SimulatedCluster.getMachines(cluster.getReplicas(0));
+    Set<Machine> replicas = SimulatedCluster.getMachines(cluster.getNodes(0));
     Set<Machine> routers = SimulatedCluster.getMachines(cluster.getRouters());
     Cancellable partition =
         cluster
@@ -88,7 +88,7 @@ final class RouterWritesScenarioTest extends Scenario {
     getMonitor("c").setRaisingWhenClosed(raisesWhenClosed);
     run("c", planWrite(X));
     runForMillis(200);
-    addFault(getReplica(1, 0).pause());
+    addFault(getNode(1, 0).pause());
     runForMillis(500);
     run("c", planWrite(X));
     SessionRecord readInFailover =
@@ -120,8 +120,9 @@ final class RouterWritesScenarioTest extends Scenario {
   }
 
   @Test
+  @OneReplicaPerNode
   void guaranteeResumesOnceTheSiteCutHasLeftAShardBehind() {
-    cluster.getReplicas(1).forEach(replica -> addFault(replica.pause()));
+    cluster.getNodes(1).forEach(node -> addFault(node.pause()));
     runForMillis(4500);
     run("a", planWrite(X));
 

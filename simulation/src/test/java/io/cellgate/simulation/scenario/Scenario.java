@@ -10,6 +10,7 @@ import io.cellgate.node.NodeLimits;
 import io.cellgate.replication.ReplicationOptions;
 import io.cellgate.simulation.Simulation;
 import io.cellgate.simulation.cluster.ClusterConfig;
+import io.cellgate.simulation.cluster.HostedReplica;
 import io.cellgate.simulation.cluster.Member;
 import io.cellgate.simulation.cluster.SimulatedCluster;
 import io.cellgate.simulation.cluster.SimulatedNode;
@@ -36,20 +37,25 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.ClassTemplate;
+import org.junit.jupiter.api.extension.ExtendWith;
 
 /**
  * A cluster of two shards for one scripted fault. Shard 0 has replicas in the sites a, b, a, b, c
- * and shard 1 in b, c, b, c, a; the first of each is its primary. After each test the faults end
- * and all invariants are checked.
+ * and shard 1 in b, c, b, c, a; the first of each is its primary. Each test runs in each {@link
+ * Layout}. After it the faults end and all invariants are checked.
  */
+@ClassTemplate
+@ExtendWith(Layout.Provider.class)
 abstract class Scenario {
   static final Row X = new Row(0, 0);
   static final Row Y = new Row(1, 0);
   private static final ClusterConfig DEFAULT_CONFIG = ClusterConfig.createDefault(2);
 
   final Scheduler scheduler = new Scheduler(null);
-  final Simulation simulation;
-  final SimulatedCluster cluster;
+  Simulation simulation;
+  SimulatedCluster cluster;
+  private final ClusterConfig config;
   private final List<Cancellable> faults = new ArrayList<>();
 
   Scenario() {
@@ -60,7 +66,13 @@ abstract class Scenario {
   }
 
   Scenario(ClusterConfig config) {
-    simulation = new Simulation(config, scheduler, new SplittableRandom(1));
+    this.config = config;
+  }
+
+  /** Runs after the constructor, once the {@link Layout} is known. */
+  final void createCluster(int nodesPerSite) {
+    simulation =
+        new Simulation(config.withNodesPerSite(nodesPerSite), scheduler, new SplittableRandom(1));
     cluster = simulation.getCluster();
   }
 
@@ -138,18 +150,22 @@ abstract class Scenario {
     return cluster.getRouters().get(SimulatedCluster.SITES.indexOf(site));
   }
 
-  SimulatedNode getReplica(int shard, int replicaIndex) {
+  HostedReplica getReplica(int shard, int replicaIndex) {
     return cluster.getReplicas(shard).get(replicaIndex);
   }
 
-  void delayApply(SimulatedNode replica, long seconds) {
+  SimulatedNode getNode(int shard, int replicaIndex) {
+    return getReplica(shard, replicaIndex).getNode();
+  }
+
+  void delayApply(HostedReplica replica, long seconds) {
     replica.execute(node -> node.setApplyDelay(SECONDS.toNanos(seconds)));
     addFault(() -> replica.execute(node -> node.setApplyDelay(0)));
   }
 
-  /** Cuts {@code replica} off from the other replicas of its shard, but not from routers. */
-  void isolateFromPeers(SimulatedNode replica) {
-    Set<Machine> replicas = SimulatedCluster.getMachines(cluster.getReplicas(replica.getShard()));
+  /** Cuts the node of {@code replica} off from its shard's other nodes, but not from routers. */
+  void isolateFromPeers(HostedReplica replica) {
+    Set<Machine> replicas = SimulatedCluster.getMachines(cluster.getNodes(replica.getShard()));
     addFault(
         cluster
             .getNetwork()
@@ -197,7 +213,7 @@ abstract class Scenario {
   }
 
   /** Asks {@code replica} for all its rows at {@code position}, as a confused router could. */
-  Reply readDirectly(SimulatedNode replica, long position, long maxStalenessNanos) {
+  Reply readDirectly(HostedReplica replica, long position, long maxStalenessNanos) {
     Request.ReadOptions options =
         new Request.ReadOptions(position, maxStalenessNanos, SECONDS.toNanos(1));
     return callDirectly(
@@ -206,7 +222,7 @@ abstract class Scenario {
             options, ListProgram.createFullScan(replica.getShard(), Integer.MAX_VALUE)));
   }
 
-  Reply callDirectly(SimulatedNode replica, Request request) {
+  Reply callDirectly(HostedReplica replica, Request request) {
     List<Reply> replies = new ArrayList<>();
     getRouter(replica.getMachine().getSite()).call(replica, List.of(request), replies::add);
     simulation.waitUntilSolved(() -> replies.isEmpty() ? replica + " does not answer" : null);

@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.router.cluster.StrongCut;
+import io.cellgate.simulation.cluster.HostedReplica;
 import io.cellgate.simulation.cluster.Member;
-import io.cellgate.simulation.cluster.SimulatedNode;
 import io.cellgate.simulation.runtime.Machine;
 import io.cellgate.simulation.workload.Gateway;
 import io.cellgate.simulation.workload.ListProgram;
@@ -161,6 +161,7 @@ final class StrongCutScenarioTest extends Scenario {
   }
 
   @Test
+  @OneReplicaPerNode
   void longSnapshotWaitsForFreshnessProofsAfterAnIncompleteRound() {
     cutRouterFromPrimaryOfY();
     // Without a quorum, shard 0 holds the site cut back, and cannot prove that it is current.
@@ -205,7 +206,7 @@ final class StrongCutScenarioTest extends Scenario {
     cluster.getNetwork().resetConnections(this::isLinkToPrimaryOfY);
   }
 
-  private static Cancellable delayApplyMillis(SimulatedNode replica, long millis) {
+  private static Cancellable delayApplyMillis(HostedReplica replica, long millis) {
     replica.execute(node -> node.setApplyDelay(MILLISECONDS.toNanos(millis)));
     return () -> replica.execute(node -> node.setApplyDelay(0));
   }

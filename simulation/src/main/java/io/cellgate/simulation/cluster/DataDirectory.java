@@ -1,0 +1,25 @@
+package io.cellgate.simulation.cluster;
+
+import io.cellgate.simulation.runtime.SimulatedDisk;
+import io.cellgate.simulation.runtime.SimulatedEngineFiles;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A node's data directory: its log, and the engine of each hosted replica, in topology order. */
+public record DataDirectory(SimulatedDisk log, List<SimulatedEngineFiles> engines) {
+  static DataDirectory createEmpty(int replicaCount) {
+    return new DataDirectory(
+        new SimulatedDisk(),
+        Stream.generate(SimulatedEngineFiles::new).limit(replicaCount).toList());
+  }
+
+  public void setFull(boolean full) {
+    log.setFull(full);
+    engines.forEach(engine -> engine.setFull(full));
+  }
+
+  public DataDirectory createBackup() {
+    return new DataDirectory(
+        log.createBackup(), engines.stream().map(SimulatedEngineFiles::createBackup).toList());
+  }
+}

@@ -1,0 +1,84 @@
+package io.cellgate.simulation.cluster;
+
+import io.cellgate.core.topology.ReplicaSpec;
+import io.cellgate.node.NodeStatus;
+import io.cellgate.node.Replica;
+import io.cellgate.simulation.runtime.Machine;
+import io.cellgate.simulation.runtime.SimulatedEngineFiles;
+import io.cellgate.simulation.runtime.SimulatedProcess;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One replica of a shard, across all restarts of the {@link SimulatedNode} that hosts it. */
+public final class HostedReplica {
+  private record Instance(SimulatedProcess process, Replica replica) {}
+
+  private final SimulatedNode node;
+  private final ReplicaSpec spec;
+  private final int indexInNode;
+  private @Nullable Instance instance;
+  private boolean lostData;
+
+  HostedReplica(SimulatedNode node, ReplicaSpec spec, int indexInNode) {
+    this.node = node;
+    this.spec = spec;
+    this.indexInNode = indexInNode;
+  }
+
+  public SimulatedNode getNode() {
+    return node;
+  }
+
+  public Machine getMachine() {
+    return node.getMachine();
+  }
+
+  ReplicaSpec getSpec() {
+    return spec;
+  }
+
+  public int getShard() {
+    return spec.shard();
+  }
+
+  public SimulatedEngineFiles getEngineFiles() {
+    return node.getData().engines().get(indexInNode);
+  }
+
+  /** Returns the replica's status, or null unless its process is running. */
+  public @Nullable NodeStatus findStatus() {
+    return instance != null && instance.process().isRunning()
+        ? instance.replica().getStatus()
+        : null;
+  }
+
+  /** Runs {@code action} on the node's event loop, if it is up. */
+  public void execute(Consumer<Replica> action) {
+    Instance current = instance;
+    if (current != null) {
+      current.process().execute(() -> action.accept(current.replica()));
+    }
+  }
+
+  /** Returns whether the replica lost data and has not been seen verified since. */
+  public boolean isMissingData() {
+    if (lostData) {
+      NodeStatus status = findStatus();
+      lostData = status == null || status.role() == NodeStatus.Role.RECOVERING;
+    }
+    return lostData;
+  }
+
+  void recordDataLoss() {
+    lostData = true;
+  }
+
+  void recordStart(SimulatedProcess process, Replica replica) {
+    instance = new Instance(process, replica);
+  }
+
+  @Override
+  public String toString() {
+    return spec.id();
+  }
+}
