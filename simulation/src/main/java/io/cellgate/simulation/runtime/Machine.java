@@ -100,9 +100,12 @@ public final class Machine {
       return Cancellable.NONE;
     }
     long suspendTime = readClock();
+    long oldWallClockOffset = wallClockOffset;
     suspended.setSuspended(true);
     return () -> {
       if (suspended.isAlive()) {
+        // A step back meanwhile would cancel the only evidence of the suspension.
+        wallClockOffset = Math.max(wallClockOffset, oldWallClockOffset);
         rewindClock(readClock() - suspendTime, keepsWallClock);
         suspended.setSuspended(false);
       }
