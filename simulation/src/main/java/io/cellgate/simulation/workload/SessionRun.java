@@ -109,7 +109,7 @@ final class SessionRun {
     }
     isCutDelayed |= startState == StartState.PENDING || monitor.isRaisingWhenClosed();
     if (isCutDelayed) {
-      gateway.process().schedule(SAMPLE_INTERVAL_NANOS, this::recordExemptions);
+      gateway.process().scheduleSample(SAMPLE_INTERVAL_NANOS, this::recordExemptions);
     }
   }
 

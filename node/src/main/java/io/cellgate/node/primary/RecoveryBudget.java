@@ -1,0 +1,50 @@
+package io.cellgate.node.primary;
+
+/**
+ * Limits the status queries of one maintenance run of a node, for transactions with more
+ * participants than deciders. Without it a backlog of them stalls the node until its primaries are
+ * deposed. See journal/scale.md.
+ */
+public final class RecoveryBudget {
+  private static final int MAX_REQUESTS_PER_RUN = 1000;
+  private static final int MAX_NEW_LINKS_PER_RUN = 100;
+
+  private int requestCount;
+  private int newLinkCount;
+  private int requesterCount;
+  private int previousRequesterCount = 1;
+
+  /** Renews the budget. Call it before the maintenance of the node's replicas. */
+  public void startRun() {
+    previousRequesterCount = Math.max(1, requesterCount);
+    requesterCount = 0;
+    requestCount = 0;
+    newLinkCount = 0;
+  }
+
+  Share createShare() {
+    return new Share();
+  }
+
+  /** One primary's part of the present run, so that its backlog cannot starve another's. */
+  final class Share {
+    private int ownRequestCount;
+    private boolean requested;
+
+    boolean hasCapacity() {
+      if (!requested) {
+        requested = true;
+        requesterCount++;
+      }
+      return requestCount < MAX_REQUESTS_PER_RUN
+          && newLinkCount < MAX_NEW_LINKS_PER_RUN
+          && ownRequestCount * previousRequesterCount < MAX_REQUESTS_PER_RUN;
+    }
+
+    void recordRequests(int count, int createdLinkCount) {
+      ownRequestCount += count;
+      requestCount += count;
+      newLinkCount += createdLinkCount;
+    }
+  }
+}
