@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.simulation.cluster.HostedReplica;
 import io.cellgate.simulation.cluster.Member;
@@ -33,6 +34,35 @@ final class PositionScenarioTest extends Scenario {
 
     assertThat(runUntilSuccessful("b", planWrite(X)).getPosition())
         .isGreaterThan(read.getPosition());
+  }
+
+  /** Figure 8 of the Raft paper: a third primary commits the entry that the second one lacks. */
+  @Test
+  void primaryClosesNothingBelowItsFirstEntryBeforeThatCommits() {
+    run("a", planWrite(X));
+    Cancellable firstPartition = cluster.isolate(cluster.getMembers("a"));
+    addFault(firstPartition);
+    runForMillis(5);
+    start("a", planWrite(X));
+    HostedReplica secondPrimary = waitForElectionOutsideSiteA();
+    addFault(cluster.isolate(cluster.getMembers(secondPrimary.getMachine().getSite())));
+    firstPartition.cancel();
+    runForMillis(5000);
+    heal();
+
+    assertThat(countCommittedWrites(X)).containsExactly(2);
+  }
+
+  private HostedReplica waitForElectionOutsideSiteA() {
+    for (int elapsedMillis = 0; elapsedMillis < 5000; elapsedMillis++) {
+      runForMillis(1);
+      for (int index : List.of(1, 3, 4)) {
+        if (getReplica(0, index).findStatus().replication().primaryIndex() == index) {
+          return getReplica(0, index);
+        }
+      }
+    }
+    throw new AssertionError("No replica outside site a was elected in 5 s");
   }
 
   /** cockroachdb/cockroach#63672. */
