@@ -5,7 +5,7 @@ import io.cellgate.transport.protocol.RetainedSnapshotStatus;
 import java.util.List;
 
 /**
- * A node's state, for operators.
+ * A replica's state, for operators.
  *
  * @param lagNanos how far {@code closedPosition} is behind this process's position clock
  * @param proofAgeNanos the age of the newest freshness proof, or -1 if there is none
@@ -18,6 +18,7 @@ public record NodeStatus(
     long lagNanos,
     long proofAgeNanos,
     boolean readable,
+    long readsServed,
     long historyBytes,
     int waitingReadCount,
     int openTransactionCount,

@@ -144,6 +144,7 @@ public final class Replica {
         position - state.getClosedPosition(),
         state.getProofs().getAgeNanos(loop.nanoTime()),
         reads.isReadable(),
+        reads.getServedCount(),
         state.getVersions().getMemoryBytes(),
         reads.getWaitingCount(),
         primary == null ? 0 : primary.getOpenTransactionCount(),

@@ -90,8 +90,9 @@ public final class Demo {
     String site = lostRouter.site();
     control.sleepUntilSecond(CUT_OFF_SECOND);
     long primaryCount =
-        admin.getStatus().nodes().stream()
-            .filter(node -> node.site().equals(site) && node.role() == ClusterStatus.Role.PRIMARY)
+        admin.getStatus().replicas().stream()
+            .filter(replica ->
+                replica.site().equals(site) && replica.role() == ClusterStatus.Role.PRIMARY)
             .count();
     admin.partitionSite(site);
     control.setEvacuatedShare(site, 1);

@@ -35,7 +35,9 @@ final class CutsCommand {
     int unreachableCount = client.getTopology().getReplicas().size() - lists.size();
     if (unreachableCount > 0) {
       output.println(
-          "Unreachable nodes: " + unreachableCount + ". Their cuts last until the lease expires.");
+          "Unreachable replicas: "
+              + unreachableCount
+              + ". Their cuts last until the lease expires.");
     }
     return lists.values().stream()
         .flatMap(list -> list.cuts().stream())

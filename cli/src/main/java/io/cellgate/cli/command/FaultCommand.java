@@ -38,9 +38,13 @@ final class FaultCommand {
   @Command(
       name = "lag",
       description =
-          "Delays a node's apply of committed entries, or a router's RESOLVE after PREPARE.")
+          "Delays the apply of committed entries on a replica or a whole node, or a router's RESOLVE after PREPARE.")
   static final class Lag extends ClusterSubcommand {
-    @Option(names = "--id", required = true, paramLabel = "ID", description = "The node or router.")
+    @Option(
+        names = "--id",
+        required = true,
+        paramLabel = "ID",
+        description = "The replica, node or router.")
     private String id;
 
     @Option(

@@ -2,13 +2,13 @@ package io.cellgate.cli.command;
 
 import static java.util.Objects.requireNonNull;
 
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.node.NodeStatus;
 import io.cellgate.server.CommandException;
 import io.cellgate.server.admin.AdminRequest;
 import io.cellgate.server.admin.ClusterAdmin;
 import io.cellgate.server.admin.ClusterStatus;
 import io.cellgate.server.admin.Polling;
-import io.cellgate.server.admin.ProcessStatus;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.Placement;
 import io.cellgate.transport.protocol.RetainedSnapshotStatus;
@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -58,12 +59,12 @@ final class MaintenanceCommands {
 
     private static void requireQuorumWithout(List<String> ids, ClusterStatus status) {
       for (int shard = 0; shard < status.countShards(); shard++) {
-        List<ClusterStatus.Node> replicas = status.getReplicas(shard);
+        List<ClusterStatus.Replica> replicas = status.getReplicas(shard);
         long remainingCount =
             replicas.stream()
-                .filter(replica -> !ids.contains(replica.id()) && isInService(replica))
+                .filter(replica -> !ids.contains(replica.node()) && isInService(replica))
                 .count();
-        if (replicas.stream().anyMatch(replica -> ids.contains(replica.id()))
+        if (replicas.stream().anyMatch(replica -> ids.contains(replica.node()))
             && remainingCount < Placement.QUORUM_SIZE) {
           throw new CommandException(
               "draining would leave shard "
@@ -79,24 +80,25 @@ final class MaintenanceCommands {
     /** Describes each snapshot that one of {@code ids} holds, and no undrained replica does. */
     private static List<String> findDependentSnapshots(List<String> ids, ClusterStatus status) {
       List<String> problems = new ArrayList<>();
-      for (ClusterStatus.Node node : status.nodes()) {
-        for (RetainedSnapshotStatus snapshot : getCompleteSnapshots(node)) {
-          if (ids.contains(node.id())
-              && status.getReplicas(node.shard()).stream()
-                  .filter(other -> other.process() != null && !other.process().draining())
+      for (ClusterStatus.Replica replica : status.replicas()) {
+        for (RetainedSnapshotStatus snapshot : getCompleteSnapshots(replica)) {
+          if (ids.contains(replica.node())
+              && status.getReplicas(replica.shard()).stream()
+                  .filter(other -> !other.draining())
                   .flatMap(other -> getCompleteSnapshots(other).stream())
                   .noneMatch(held -> held.id() == snapshot.id())) {
             problems.add(
                 "%s holds cut %016x (%s), which no undrained replica of its shard has"
-                    .formatted(node.id(), snapshot.id(), CutsCommand.formatOwner(snapshot)));
+                    .formatted(replica.id(), snapshot.id(), CutsCommand.formatOwner(snapshot)));
           }
         }
       }
       return problems;
     }
 
-    private static List<RetainedSnapshotStatus> getCompleteSnapshots(ClusterStatus.Node node) {
-      NodeStatus state = node.findState();
+    private static List<RetainedSnapshotStatus> getCompleteSnapshots(
+        ClusterStatus.Replica replica) {
+      NodeStatus state = replica.state();
       return state == null
           ? List.of()
           : state.retainedSnapshots().stream()
@@ -104,9 +106,10 @@ final class MaintenanceCommands {
               .toList();
     }
 
-    private static boolean isInService(ClusterStatus.Node node) {
-      ProcessStatus process = node.process();
-      return process != null && !process.draining() && node.role() != ClusterStatus.Role.RECOVERING;
+    private static boolean isInService(ClusterStatus.Replica replica) {
+      return replica.state() != null
+          && !replica.draining()
+          && replica.role() != ClusterStatus.Role.RECOVERING;
     }
   }
 
@@ -123,17 +126,46 @@ final class MaintenanceCommands {
     }
   }
 
-  @Command(name = "move-primary", description = "Makes a node the primary of its shard.")
+  @Command(name = "move-primary", description = "Makes a replica the primary of its shard.")
   static final class MovePrimary extends ClusterSubcommand {
-    @Option(names = "--id", required = true, paramLabel = "ID", description = "The new primary.")
+    @Option(
+        names = "--id",
+        required = true,
+        paramLabel = "ID",
+        description = "The new primary, or its node.")
     private String id;
+
+    @Option(
+        names = "--shard",
+        paramLabel = "SHARD",
+        description = "The shard, if --id is a node with several replicas.")
+    private @Nullable Integer shard;
 
     @Override
     void execute(ClusterConfig config, PrintWriter output) {
+      ReplicaSpec replica = selectReplica(config);
       try (ClusterAdmin admin = new ClusterAdmin(config)) {
-        admin.movePrimary(id);
+        admin.movePrimary(replica);
       }
-      output.println(id + " is the primary of shard " + config.getNode(id).shard() + ".");
+      output.println(replica.id() + " is the primary of shard " + replica.shard() + ".");
+    }
+
+    private ReplicaSpec selectReplica(ClusterConfig config) {
+      config.getNode(config.getTopology().getProcessId(id));
+      List<ReplicaSpec> matches =
+          (shard == null ? config.getTopology().getReplicas() : config.getReplicas(shard))
+              .stream()
+                  .filter(replica -> replica.id().equals(id) || replica.nodeId().equals(id))
+                  .toList();
+      if (matches.isEmpty()) {
+        throw new CommandException(
+            "'" + id + "' is neither a replica of shard " + shard + " nor the node of one");
+      }
+      if (matches.size() > 1) {
+        throw new CommandException(
+            id + " hosts " + matches.size() + " replicas; add --shard, or give a replica's id");
+      }
+      return matches.getFirst();
     }
   }
 
@@ -149,18 +181,18 @@ final class MaintenanceCommands {
       }
       TextTable table = new TextTable("TRANSACTION", "SHARD", "AGE", "PARTICIPANTS", "REPORTED BY");
       for (int shard = 0; shard < status.countShards(); shard++) {
-        ClusterStatus.Node newest =
+        ClusterStatus.Replica newest =
             status.getReplicas(shard).stream()
-                .filter(replica -> replica.findState() != null)
+                .filter(replica -> replica.state() != null)
                 .max(
                     Comparator.comparingLong(
-                        replica -> requireNonNull(replica.findState()).appliedIndex()))
+                        replica -> requireNonNull(replica.state()).appliedIndex()))
                 .orElse(null);
         if (newest == null) {
           table.addRow("unknown", shard, null, null, "no replica answered");
           continue;
         }
-        for (NodeStatus.InDoubt transaction : requireNonNull(newest.findState()).inDoubt()) {
+        for (NodeStatus.InDoubt transaction : requireNonNull(newest.state()).inDoubt()) {
           table.addRow(
               transaction.transactionId(),
               shard,

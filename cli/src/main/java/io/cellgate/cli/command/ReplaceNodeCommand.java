@@ -5,6 +5,7 @@ import io.cellgate.server.admin.AdminRequest;
 import io.cellgate.server.admin.ClusterAdmin;
 import io.cellgate.server.admin.ClusterStatus;
 import io.cellgate.server.admin.Polling;
+import io.cellgate.server.admin.ProcessAddress;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.Hosts;
 import io.cellgate.server.config.ProcessConfig;
@@ -23,7 +24,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "replace-node",
     description =
-        "Gives dead nodes or routers a new address, in the topology file and in every running process. A node then starts empty and copies its shard from its peers.")
+        "Gives dead nodes or routers a new address, in the topology file and in every running process. A node then starts empty and copies its shards from its peers.")
 final class ReplaceNodeCommand extends ClusterSubcommand {
   @ArgGroup(multiplicity = "1")
   private Selection selection;
@@ -62,10 +63,12 @@ final class ReplaceNodeCommand extends ClusterSubcommand {
         config.getProcessIds().stream().filter(otherId -> !ids.contains(otherId)).toList();
     try (ClusterAdmin admin = new ClusterAdmin(config)) {
       ClusterStatus status = admin.getStatus();
-      ClusterConfig newConfig = config;
-      for (String id : ids) {
-        newConfig = replaceProcess(newConfig, config.getProcess(id), status);
-      }
+      // All at once, because the hosts of a partly replaced placement can be invalid.
+      ClusterConfig newConfig =
+          config.withProcesses(
+              ids.stream()
+                  .map(id -> replaceProcess(config, config.getProcess(id), status))
+                  .toList());
       TopologyFile.write(newConfig);
       Map<String, String> errors = new TreeMap<>();
       for (String id : ids) {
@@ -73,7 +76,9 @@ final class ReplaceNodeCommand extends ClusterSubcommand {
         errors.putAll(
             admin.sendRequest(
                 otherIds.stream().filter(otherId -> !errors.containsKey(otherId)).toList(),
-                new AdminRequest.SetAddress(replacement.toPeer())));
+                new AdminRequest.SetAddress(
+                    new ProcessAddress(
+                        id, replacement.host(), replacement.port(), replacement.generation()))));
         output.printf(
             "%s is now at %s.%n", id, Hosts.formatAddress(replacement.host(), replacement.port()));
       }
@@ -89,7 +94,7 @@ final class ReplaceNodeCommand extends ClusterSubcommand {
       output.println(
           "  - run 'cellgate certificates' if the host is new, and copy its secrets to it");
     }
-    output.println("  - replica " + config.getFile() + " to every host");
+    output.println("  - copy " + config.getFile() + " to every host");
     output.printf(
         "  - on %s, with no data directories for them, run 'cluster start --id %s'%n",
         host, String.join(",", ids));
@@ -110,7 +115,7 @@ final class ReplaceNodeCommand extends ClusterSubcommand {
     return ids;
   }
 
-  private ClusterConfig replaceProcess(
+  private ProcessConfig replaceProcess(
       ClusterConfig config, ProcessConfig process, ClusterStatus status) {
     ProcessConfig replacement = createReplacement(process);
     if (replacement.withGeneration(process.generation()).equals(process)) {
@@ -120,11 +125,11 @@ final class ReplaceNodeCommand extends ClusterSubcommand {
                 + " already has this address; to rebuild it in place, empty its data directory and start it");
       }
       // Repeating the command only repeats the announcement.
-      return config;
+      return process;
     }
     requireTlsBeyondLoopback(config, replacement);
     requireReplaceable(status, process);
-    return config.withProcess(replacement);
+    return replacement;
   }
 
   private ProcessConfig createReplacement(ProcessConfig node) {
@@ -160,11 +165,13 @@ final class ReplaceNodeCommand extends ClusterSubcommand {
     if (runningIds.anyMatch(process.id()::equals)) {
       throw new CommandException(process.id() + " is still running; stop it first");
     }
-    if (!process.isRouter()
-        && status.getReplicas(process.shard()).stream()
-            .allMatch(replica -> replica.process() == null)) {
-      throw new CommandException(
-          "no replica of shard " + process.shard() + " answered, so none could be informed");
+    for (ClusterStatus.Replica hosted : status.replicas()) {
+      if (hosted.node().equals(process.id())
+          && status.getReplicas(hosted.shard()).stream()
+              .allMatch(replica -> replica.role() == ClusterStatus.Role.DOWN)) {
+        throw new CommandException(
+            "no replica of shard " + hosted.shard() + " answered, so none could be informed");
+      }
     }
   }
 }

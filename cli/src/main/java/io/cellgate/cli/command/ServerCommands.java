@@ -1,5 +1,6 @@
 package io.cellgate.cli.command;
 
+import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.TopologyFile;
 import io.cellgate.server.process.NodeProcess;
 import io.cellgate.server.process.RouterProcess;
@@ -7,7 +8,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** The commands that run one process in the foreground. */
 abstract class ServerCommands implements Callable<Integer> {
@@ -25,11 +28,24 @@ abstract class ServerCommands implements Callable<Integer> {
       description = "The process's id in that file.")
   String id;
 
-  @Command(name = "node", description = "Runs one replica of one shard in the foreground.")
+  @Command(name = "node", description = "Runs one node and its replicas in the foreground.")
   static final class Node extends ServerCommands {
+    @Spec private CommandSpec spec;
+
+    /** For bin/cellgate, which sizes the JVM by the count. */
+    @Option(names = "--print-replica-count", hidden = true)
+    private boolean printReplicaCount;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
-      NodeProcess.run(TopologyFile.read(configFile), id);
+      ClusterConfig config = TopologyFile.read(configFile);
+      if (printReplicaCount) {
+        spec.commandLine()
+            .getOut()
+            .println(config.getTopology().getHostedReplicas(config.getNode(id).id()).size());
+      } else {
+        NodeProcess.run(config, id);
+      }
       return 0;
     }
   }

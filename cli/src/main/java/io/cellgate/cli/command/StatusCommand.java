@@ -1,5 +1,7 @@
 package io.cellgate.cli.command;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cellgate.node.NodeStatus;
 import io.cellgate.server.admin.ClusterAdmin;
 import io.cellgate.server.admin.ClusterStatus;
@@ -11,6 +13,8 @@ import io.cellgate.server.config.Hosts;
 import io.cellgate.server.config.Json;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -18,6 +22,12 @@ import picocli.CommandLine.Option;
 
 @Command(name = "status", description = "Shows shards, primaries, lag and site cuts.")
 final class StatusCommand extends ClusterSubcommand {
+  private static final int MAX_UNFILTERED_REPLICA_COUNT = 80;
+  private static final long LAG_THRESHOLD_MILLIS = 1000;
+
+  @Option(names = "--all-replicas", description = "List every replica, also above 16 shards.")
+  private boolean allReplicas;
+
   @Option(
       names = "--json",
       description = "Print JSON, with each process's CPU time, memory and counters.")
@@ -35,7 +45,12 @@ final class StatusCommand extends ClusterSubcommand {
     }
     printRouters(status, output);
     output.println();
-    printNodes(status, output);
+    // With a node per replica, the two tables would repeat each other.
+    if (!config.getPlacement().hasNodePerReplica()) {
+      printNodes(status, output);
+      output.println();
+    }
+    printReplicas(status, output);
     long servingCount =
         IntStream.range(0, status.countShards())
             .filter(shard -> status.findPrimary(shard) != null)
@@ -70,7 +85,7 @@ final class StatusCommand extends ClusterSubcommand {
           router.process() == null ? "down" : "up",
           router.pid(),
           formatMillis(router.cutAgeMillis()),
-          formatNote(router.process(), router.problem()));
+          formatNote(isDraining(router.process()), router.problem()));
     }
     table.print(output);
   }
@@ -78,7 +93,35 @@ final class StatusCommand extends ClusterSubcommand {
   private static void printNodes(ClusterStatus status, PrintWriter output) {
     TextTable table =
         new TextTable(
+            "NODE", "SITE", "STATE", "PID", "REPLICAS", "PRIMARIES", "MAX LAG", "READS", "NOTE");
+    for (ClusterStatus.Node node : status.nodes()) {
+      boolean isUp = node.process() != null;
+      table.addRow(
+          node.id(),
+          node.site(),
+          isUp ? "up" : "down",
+          node.pid(),
+          node.replicaCount(),
+          isUp ? node.primaryCount() : null,
+          formatMillis(node.lagMillis()),
+          isUp ? node.readsServed() : null,
+          formatNote(isDraining(node.process()), node.problem()));
+    }
+    table.print(output);
+  }
+
+  /** Of many replicas on few nodes, prints only those that need attention, unless asked for all. */
+  private void printReplicas(ClusterStatus status, PrintWriter output) {
+    boolean printsAll =
+        allReplicas
+            || status.replicas().size()
+                <= Math.max(MAX_UNFILTERED_REPLICA_COUNT, status.nodes().size());
+    Map<String, ClusterStatus.Node> nodesById =
+        status.nodes().stream().collect(Collectors.toMap(ClusterStatus.Node::id, node -> node));
+    TextTable table =
+        new TextTable(
             "SHARD",
+            "REPLICA",
             "NODE",
             "SITE",
             "ROLE",
@@ -89,29 +132,49 @@ final class StatusCommand extends ClusterSubcommand {
             "IN DOUBT",
             "READS",
             "NOTE");
-    for (ClusterStatus.Node node : status.nodes()) {
-      NodeStatus state = node.findState();
-      table.addRow(
-          node.shard(),
-          node.id(),
-          node.site(),
-          node.role(),
-          node.pid(),
-          state == null ? null : state.replication().term(),
-          state == null ? null : state.appliedIndex(),
-          formatMillis(node.lagMillis()),
-          state == null ? null : node.inDoubtCount(),
-          state == null ? null : node.readsServed(),
-          formatNote(node.process(), node.problem()));
+    for (ClusterStatus.Replica replica : status.replicas()) {
+      NodeStatus state = replica.state();
+      if (printsAll || needsAttention(replica)) {
+        table.addRow(
+            replica.shard(),
+            replica.id(),
+            replica.node(),
+            replica.site(),
+            replica.role(),
+            requireNonNull(nodesById.get(replica.node())).pid(),
+            state == null ? null : state.replication().term(),
+            state == null ? null : state.appliedIndex(),
+            formatMillis(replica.lagMillis()),
+            state == null ? null : replica.inDoubtCount(),
+            state == null ? null : replica.readsServed(),
+            formatNote(replica.draining(), replica.problem()));
+      }
     }
-    table.print(output);
+    if (!table.isEmpty()) {
+      table.print(output);
+    }
+    if (!printsAll) {
+      output.println(
+          "Only running replicas that lag or cannot serve are listed; --all-replicas lists all.");
+    }
+  }
+
+  private static boolean needsAttention(ClusterStatus.Replica replica) {
+    Long lagMillis = replica.lagMillis();
+    return replica.role() != ClusterStatus.Role.DOWN
+        && (!replica.problem().isEmpty()
+            || (lagMillis != null && lagMillis > LAG_THRESHOLD_MILLIS));
   }
 
   private static @Nullable String formatMillis(@Nullable Long millis) {
     return millis == null ? null : millis + " ms";
   }
 
-  private static String formatNote(@Nullable ProcessStatus process, String problem) {
-    return process != null && process.draining() ? "drained " + problem : problem;
+  private static boolean isDraining(@Nullable ProcessStatus process) {
+    return process != null && process.draining();
+  }
+
+  private static String formatNote(boolean draining, String problem) {
+    return draining ? "drained " + problem : problem;
   }
 }

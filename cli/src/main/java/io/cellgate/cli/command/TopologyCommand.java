@@ -4,7 +4,10 @@ import io.cellgate.server.CommandException;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.ClusterSettings;
 import io.cellgate.server.config.Hosts;
+import io.cellgate.server.config.NodeLayout;
 import io.cellgate.server.config.Placement;
+import io.cellgate.server.config.PlacementPlanner;
+import io.cellgate.server.config.PortSource;
 import io.cellgate.server.config.ProcessConfig;
 import io.cellgate.server.config.Secrets;
 import io.cellgate.server.config.TopologyFile;
@@ -21,7 +24,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -39,7 +44,7 @@ final class TopologyCommand {
   }
 
   @Command(name = "generate", description = "Writes a new cluster's topology file and secrets.")
-  static final class Generate implements Runnable, Placement.PortSource {
+  static final class Generate implements Runnable, PortSource {
     @Spec private CommandSpec spec;
 
     @Option(
@@ -61,6 +66,14 @@ final class TopologyCommand {
         paramLabel = "COUNT",
         description = "The shard count, which cannot change later.")
     private int shardCount;
+
+    @Option(
+        names = "--nodes-per-host",
+        paramLabel = "COUNT",
+        description = "The nodes on each host (default: 1, or 2 in a site with one host).")
+    private @Nullable Integer nodesPerHost;
+
+    @Mixin private LayoutOptions layoutOptions;
 
     @Option(
         names = "--output",
@@ -105,14 +118,11 @@ final class TopologyCommand {
       requireRange("--shards", shardCount, TopologyFile.MAX_SHARD_COUNT);
       requireRange("--port", mysqlPort, TopologyFile.MAX_PORT);
       requireRange("--first-port", firstPort, TopologyFile.MAX_PORT);
-      ClusterSettings settings =
-          ClusterSettings.create(
-              dataDirectory,
-              !noTls,
-              allowFaults,
-              Duration.ZERO,
-              ClusterSettings.DEFAULT_NODE_CACHE_MEBIBYTES,
-              0);
+      NodeLayout layout =
+          Objects.requireNonNullElse(
+              layoutOptions.findLayout(
+                  "--nodes-per-host", nodesPerHost, 1, NodeLayout::createPerHost),
+              NodeLayout.DEFAULT);
       Map<String, List<String>> hostsBySite = parseHostsBySite("--site", sites);
       Map<String, List<String>> routerHostsBySite = parseHostsBySite("--routers", routers);
       if (!hostsBySite.keySet().containsAll(routerHostsBySite.keySet())) {
@@ -120,11 +130,18 @@ final class TopologyCommand {
             "--routers names the sites %s, expected only %s"
                 .formatted(routerHostsBySite.keySet(), hostsBySite.keySet()));
       }
-      ClusterConfig config =
-          new ClusterConfig(
-              file,
-              settings,
-              Placement.placeProcesses(hostsBySite, routerHostsBySite, shardCount, this));
+      Placement placement =
+          new PlacementPlanner(hostsBySite, shardCount, layout)
+              .createPlacement(routerHostsBySite, this);
+      ClusterSettings settings =
+          ClusterSettings.create(
+              dataDirectory,
+              !noTls,
+              allowFaults,
+              Duration.ZERO,
+              placement.computeDefaultCacheMebibytes(),
+              0);
+      ClusterConfig config = new ClusterConfig(file, settings, placement);
       for (Path path : List.of(config.getFile(), config.getSecrets().directory())) {
         if (Files.exists(path)) {
           throw new CommandException(
@@ -193,7 +210,7 @@ final class TopologyCommand {
   }
 
   private static void printHosts(ClusterConfig config, PrintWriter output) {
-    TextTable table = new TextTable("SITE", "HOST", "ROUTERS", "NODES", "PORTS");
+    TextTable table = new TextTable("SITE", "HOST", "ROUTERS", "NODES", "REPLICAS", "PORTS");
     config.getProcesses().stream()
         .collect(
             Collectors.groupingBy(
@@ -210,6 +227,10 @@ final class TopologyCommand {
               processes.getFirst().host(),
               routerCount,
               processes.size() - routerCount,
+              processes.stream()
+                  .filter(process -> !process.isRouter())
+                  .mapToInt(node -> config.getTopology().getHostedReplicas(node.id()).size())
+                  .sum(),
               formatRanges(ports));
         });
     table.print(output);

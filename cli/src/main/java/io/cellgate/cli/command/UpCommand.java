@@ -4,6 +4,8 @@ import io.cellgate.cli.local.LocalCluster;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.Durations;
 import io.cellgate.server.config.Hosts;
+import io.cellgate.server.config.NodeLayout;
+import io.cellgate.server.config.Placement;
 import io.cellgate.server.config.ProcessConfig;
 import io.cellgate.server.config.TopologyFile;
 import java.io.PrintWriter;
@@ -11,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -34,6 +37,14 @@ final class UpCommand implements Runnable {
       paramLabel = "COUNT",
       description = "The shard count, fixed at creation (default: 4).")
   private @Nullable Integer shardCount;
+
+  @Option(
+      names = "--nodes-per-site",
+      paramLabel = "COUNT",
+      description = "The nodes that host each site's replicas, fixed at creation (default: 2).")
+  private @Nullable Integer nodesPerSite;
+
+  @Mixin private LayoutOptions layoutOptions;
 
   @Option(
       names = "--port",
@@ -61,11 +72,17 @@ final class UpCommand implements Runnable {
     if (port != null) {
       TopologyCommand.requireRange("--port", port, TopologyFile.MAX_PORT - 2);
     }
+    NodeLayout layout =
+        layoutOptions.findLayout(
+            "--nodes-per-site",
+            nodesPerSite,
+            Placement.MAX_REPLICAS_PER_SITE,
+            NodeLayout::createPerSite);
     String givenPassword = password == null ? System.getenv("CELLGATE_PASSWORD") : password;
     ClusterConfig config =
         LocalCluster.up(
             dataDirectory,
-            new LocalCluster.Options(shardCount, port, linkRoundTrip, givenPassword));
+            new LocalCluster.Options(shardCount, layout, port, linkRoundTrip, givenPassword));
     PrintWriter output = spec.commandLine().getOut();
     output.printf(
         "The cluster is serving: %d shards, %d processes, %s between sites.%n%n",

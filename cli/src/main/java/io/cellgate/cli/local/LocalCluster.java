@@ -7,7 +7,10 @@ import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.ClusterSettings;
 import io.cellgate.server.config.DurableFiles;
 import io.cellgate.server.config.Faults;
+import io.cellgate.server.config.NodeLayout;
 import io.cellgate.server.config.Placement;
+import io.cellgate.server.config.PlacementPlanner;
+import io.cellgate.server.config.PortSource;
 import io.cellgate.server.config.ProcessConfig;
 import io.cellgate.server.config.ProcessOwner;
 import io.cellgate.server.config.Secrets;
@@ -19,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Creates or restarts a three-site cluster on loopback. */
@@ -38,19 +42,24 @@ public final class LocalCluster {
   /** Each null option keeps an existing cluster's value, or takes the default in a new one. */
   public record Options(
       @Nullable Integer shardCount,
+      @Nullable NodeLayout layout,
       @Nullable Integer port,
       @Nullable Duration linkRoundTrip,
       @Nullable String password) {
-    public static final Options DEFAULT = new Options(null, null, null, null);
+    public static final Options DEFAULT = new Options(null, null, null, null, null);
 
     private static final int FREE_PORT = 0;
 
     public Options withShardCount(int newShardCount) {
-      return new Options(newShardCount, port, linkRoundTrip, password);
+      return new Options(newShardCount, layout, port, linkRoundTrip, password);
+    }
+
+    public Options withLayout(NodeLayout newLayout) {
+      return new Options(shardCount, newLayout, port, linkRoundTrip, password);
     }
 
     public Options withPort(int newPort) {
-      return new Options(shardCount, newPort, linkRoundTrip, password);
+      return new Options(shardCount, layout, newPort, linkRoundTrip, password);
     }
 
     /** Uses ports that this JVM reserves. The cluster's processes stop when this JVM exits. */
@@ -59,11 +68,11 @@ public final class LocalCluster {
     }
 
     public Options withLinkRoundTrip(Duration newRoundTrip) {
-      return new Options(shardCount, port, newRoundTrip, password);
+      return new Options(shardCount, layout, port, newRoundTrip, password);
     }
 
     public Options withPassword(String newPassword) {
-      return new Options(shardCount, port, linkRoundTrip, newPassword);
+      return new Options(shardCount, layout, port, linkRoundTrip, newPassword);
     }
 
     private boolean usesFreePort() {
@@ -126,7 +135,12 @@ public final class LocalCluster {
     int shardCount = Objects.requireNonNullElse(options.shardCount(), DEFAULT_SHARD_COUNT);
     long memoryBytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-    long nodeCount = (long) shardCount * Placement.REPLICA_COUNT;
+    PlacementPlanner planner =
+        new PlacementPlanner(
+            HOSTS_BY_SITE,
+            shardCount,
+            Objects.requireNonNullElse(options.layout(), NodeLayout.DEFAULT));
+    long nodeCount = planner.getNodeIds().size();
     if (nodeCount * MIN_PROCESS_BYTES > memoryBytes) {
       throw new CommandException(
           shardCount
@@ -138,6 +152,8 @@ public final class LocalCluster {
               + (memoryBytes >> 20)
               + " MiB");
     }
+    Placement placement =
+        planner.createPlacement(Map.of(), createPortSource(options, DEFAULT_PORT));
     ClusterSettings settings =
         ClusterSettings.create(
             ".",
@@ -145,14 +161,10 @@ public final class LocalCluster {
             true,
             Objects.requireNonNullElse(options.linkRoundTrip(), DEFAULT_LINK_ROUND_TRIP),
             Math.clamp(
-                (memoryBytes >> 20) / 8 / nodeCount,
-                4,
-                ClusterSettings.DEFAULT_NODE_CACHE_MEBIBYTES),
+                (memoryBytes >> 20) / 8 / nodeCount, 4, placement.computeDefaultCacheMebibytes()),
             Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 1, 4));
     return new ClusterConfig(
-        dataDirectory.resolve(ClusterConfig.LOCAL_FILE_NAME),
-        settings,
-        placeProcesses(shardCount, options, DEFAULT_PORT));
+        dataDirectory.resolve(ClusterConfig.LOCAL_FILE_NAME), settings, placement);
   }
 
   /** Applies the options that differ, and moves internal ports that something else has taken. */
@@ -164,16 +176,7 @@ public final class LocalCluster {
               + HOST
               + "; start its processes with 'cluster start'");
     }
-    int shardCount = config.getTopology().getShardCount();
-    if (options.shardCount() != null && options.shardCount() != shardCount) {
-      throw new CommandException(
-          "the cluster in "
-              + config.getDataRoot()
-              + " has "
-              + shardCount
-              + " shards, which cannot change to "
-              + options.shardCount());
-    }
+    requireSamePlacement(config, options);
     int port = config.getRouters().getFirst().mysqlPort();
     Duration roundTrip =
         Objects.requireNonNullElse(options.linkRoundTrip(), config.getSettings().linkRoundTrip());
@@ -196,14 +199,13 @@ public final class LocalCluster {
                 .flatMap(process -> process.getPorts().stream())
                 .allMatch(PortAllocator::isFree);
     if (portsChanged) {
-      processes =
-          placeProcesses(shardCount, options, port).stream()
-              .map(process -> process.withGeneration(config.getProcess(process.id()).generation()))
-              .toList();
+      processes = reassignPorts(config, createPortSource(options, port));
     }
     ClusterConfig newConfig =
         new ClusterConfig(
-            config.getFile(), config.getSettings().withLinkRoundTrip(roundTrip), processes);
+            config.getFile(),
+            config.getSettings().withLinkRoundTrip(roundTrip),
+            new Placement(processes, config.getTopology().getReplicas()));
     if (portsChanged || roundTripChanged) {
       TopologyFile.write(newConfig);
     }
@@ -214,12 +216,41 @@ public final class LocalCluster {
     return newConfig;
   }
 
-  private static List<ProcessConfig> placeProcesses(
-      int shardCount, Options options, int defaultPort) {
-    PortAllocator ports =
-        options.usesFreePort()
-            ? PortAllocator.reserveBlocks()
-            : PortAllocator.startAt(Objects.requireNonNullElse(options.port(), defaultPort));
-    return Placement.placeProcesses(HOSTS_BY_SITE, shardCount, ports);
+  private static void requireSamePlacement(ClusterConfig config, Options options) {
+    int shardCount = config.getTopology().getShardCount();
+    if (options.shardCount() != null && options.shardCount() != shardCount) {
+      throw new CommandException(
+          "the cluster in %s has %d shards, which cannot change to %d"
+              .formatted(config.getDataRoot(), shardCount, options.shardCount()));
+    }
+    NodeLayout layout = options.layout();
+    if (layout != null
+        && !new PlacementPlanner(HOSTS_BY_SITE, shardCount, layout)
+            .getNodeIds()
+            .equals(Set.copyOf(config.getTopology().getNodeIds()))) {
+      throw new CommandException(
+          "the cluster in %s has another layout, with %d replicas on %d nodes; omit --nodes-per-site and --replicas-per-node to restart it"
+              .formatted(
+                  config.getDataRoot(),
+                  config.getTopology().getReplicas().size(),
+                  config.getNodes().size()));
+    }
+  }
+
+  private static List<ProcessConfig> reassignPorts(ClusterConfig config, PortSource ports) {
+    List<String> sites = config.getTopology().getSites();
+    return config.getProcesses().stream()
+        .map(process ->
+            process.withPorts(
+                ports.nextPort(HOST),
+                ports.nextPort(HOST),
+                process.isRouter() ? ports.getMysqlPort(sites.indexOf(process.site())) : 0))
+        .toList();
+  }
+
+  private static PortSource createPortSource(Options options, int defaultPort) {
+    return options.usesFreePort()
+        ? PortAllocator.reserveBlocks()
+        : PortAllocator.startAt(Objects.requireNonNullElse(options.port(), defaultPort));
   }
 }

@@ -2,6 +2,7 @@ package io.cellgate.cli.local;
 
 import io.cellgate.server.CommandException;
 import io.cellgate.server.config.Placement;
+import io.cellgate.server.config.PortSource;
 import io.cellgate.server.config.TopologyFile;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -13,7 +14,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
 /** Chooses free loopback ports for a local cluster. */
-public final class PortAllocator implements Placement.PortSource {
+public final class PortAllocator implements PortSource {
   /** Leaves room for the MySQL ports of other clusters started at nearby round numbers. */
   private static final int INTERNAL_PORT_OFFSET = 120;
 

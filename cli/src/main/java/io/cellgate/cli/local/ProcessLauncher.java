@@ -132,6 +132,14 @@ public final class ProcessLauncher {
             .redirectInput(Redirect.from(Path.of("/dev/null").toFile()))
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(logFile.toFile()));
+    if (!process.isRouter()) {
+      // bin/cellgate sizes the JVM by it, and would otherwise start another JVM to find it.
+      builder
+          .environment()
+          .put(
+              "CELLGATE_REPLICA_COUNT",
+              Integer.toString(config.getTopology().getHostedReplicas(process.id()).size()));
+    }
     try {
       return builder.start();
     } catch (IOException e) {

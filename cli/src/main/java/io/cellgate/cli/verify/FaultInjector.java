@@ -1,11 +1,16 @@
 package io.cellgate.cli.verify;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cellgate.cli.local.ProcessLauncher;
+import io.cellgate.core.topology.ReplicaSpec;
+import io.cellgate.core.topology.Topology;
 import io.cellgate.server.admin.AdminRequest;
 import io.cellgate.server.admin.ClusterAdmin;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.DataDirectory;
 import io.cellgate.server.config.Durations;
+import io.cellgate.server.config.Placement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -24,6 +29,9 @@ final class FaultInjector {
   private static final Duration PAUSE_DELAY = Duration.ofMillis(200);
 
   private static final Duration MIN_BACKUP_AGE = Duration.ofSeconds(1);
+
+  private static final int MAX_LISTED_IDS = 32;
+  private static final int MAX_FAULTS_PER_SHARD = Placement.REPLICA_COUNT - Placement.QUORUM_SIZE;
 
   private final ClusterConfig config;
   private final ClusterAdmin admin;
@@ -51,10 +59,13 @@ final class FaultInjector {
     List<String> nodeIds = siteIds.stream().filter(id -> !isRouter(id)).toList();
     List<String> routerIds = siteIds.stream().filter(this::isRouter).toList();
     return switch (kind) {
-      case KILL_PRIMARIES -> killProcesses(drawSubset(primaryIds, random));
-      case PAUSE_PRIMARIES -> pauseProcesses(drawSubset(primaryIds, random));
+      case KILL_PRIMARIES ->
+          killProcesses(selectNodes(config.getTopology(), drawSubset(primaryIds, random)));
+      case PAUSE_PRIMARIES ->
+          pauseProcesses(selectNodes(config.getTopology(), drawSubset(primaryIds, random)));
       case MOVE_PRIMARIES -> movePrimaries(primaryIds, random);
-      case CRASH_NODES -> restartProcesses(drawReplicas(random), _ -> {});
+      case CRASH_NODES ->
+          restartProcesses(selectNodes(config.getTopology(), drawReplicas(random)), _ -> {});
       case LAG_NODES -> lagProcesses(random.nextBoolean() ? nodeIds : drawReplicas(random), random);
       case LAG_ROUTER -> lagProcesses(routerIds, random);
       case DAMAGE_FILE -> corruptFile(drawElement(nodeIds, random), random);
@@ -104,6 +115,21 @@ final class FaultInjector {
     return elements.get(random.nextInt(elements.size()));
   }
 
+  /** Returns the nodes of {@code replicaIds}, without those that would cost a shard its quorum. */
+  static List<String> selectNodes(Topology topology, List<String> replicaIds) {
+    int[] faultCountsByShard = new int[topology.getShardCount()];
+    List<String> nodeIds = new ArrayList<>();
+    for (String nodeId : replicaIds.stream().map(topology::getProcessId).distinct().toList()) {
+      List<ReplicaSpec> hosted = topology.getHostedReplicas(nodeId);
+      if (hosted.stream()
+          .allMatch(replica -> faultCountsByShard[replica.shard()] < MAX_FAULTS_PER_SHARD)) {
+        hosted.forEach(replica -> faultCountsByShard[replica.shard()]++);
+        nodeIds.add(nodeId);
+      }
+    }
+    return nodeIds;
+  }
+
   private void findExitedProcesses() {
     Set<String> runningIds = launcher.findPids(config.getProcessIds()).keySet();
     config.getProcessIds().stream()
@@ -136,16 +162,18 @@ final class FaultInjector {
   private String lagProcesses(List<String> ids, RandomGenerator random) {
     Duration delay = Duration.ofMillis(drawElement(List.of(500, 3000, 6000, 20_000), random));
     List<String> runningIds = ids.stream().filter(this::isResponsive).toList();
-    runningIds.forEach(id -> admin.setLag(id, delay));
+    admin.setLag(runningIds, delay);
     return describeProcesses(runningIds) + " by " + Durations.format(delay);
   }
 
   private String movePrimaries(List<String> primaryIds, RandomGenerator random) {
     for (String id : primaryIds) {
-      int replicaCount = config.getReplicaIds(config.getNode(id).shard()).size();
-      AdminRequest request = new AdminRequest.TransferPrimary(random.nextInt(replicaCount));
+      ReplicaSpec primary = requireNonNull(config.findReplica(id));
+      AdminRequest request =
+          new AdminRequest.TransferPrimary(
+              primary.shard(), random.nextInt(Placement.REPLICA_COUNT));
       if (isResponsive(id)) {
-        admin.sendRequest(List.of(id), request);
+        admin.sendRequest(List.of(primary.nodeId()), request);
       }
     }
     return describeProcesses(primaryIds);
@@ -199,11 +227,20 @@ final class FaultInjector {
   }
 
   private String describeProcesses(List<String> ids) {
-    return ids.size() == config.getProcessIds().size() ? "all" : String.join(" ", ids);
+    if (ids.equals(config.getProcessIds())) {
+      return "all";
+    }
+    return ids.size() <= MAX_LISTED_IDS
+        ? String.join(" ", ids)
+        : String.join(" ", ids.subList(0, MAX_LISTED_IDS))
+            + " and "
+            + (ids.size() - MAX_LISTED_IDS)
+            + " more";
   }
 
   private boolean isResponsive(String id) {
-    return !killedIds.contains(id) && !pausedIds.contains(id);
+    String processId = config.getTopology().getProcessId(id);
+    return !killedIds.contains(processId) && !pausedIds.contains(processId);
   }
 
   private boolean isRouter(String id) {

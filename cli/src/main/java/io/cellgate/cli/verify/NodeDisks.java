@@ -25,8 +25,9 @@ public final class NodeDisks {
 
   /** Returns the non-empty log segments of a node, oldest first. */
   public List<Path> listLogSegments(String id) {
-    try (Stream<Path> files = Files.walk(getDirectory(id).resolve("state/log"))) {
+    try (Stream<Path> files = Files.walk(getDirectory(id).resolve("state"))) {
       return files
+          .filter(file -> !getDirectory(id).relativize(file).toString().contains("/engine/"))
           .filter(file -> file.toString().endsWith(".log") && file.toFile().length() > 0)
           .sorted()
           .toList();

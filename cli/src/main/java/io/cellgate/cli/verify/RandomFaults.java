@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Injects seeded random faults, one or two at a time, for the duration of a run. All replicas must
- * be verified before the next fault, so at most two replicas of a shard ever have old or empty
- * disks.
+ * be verified before the next fault, and a fault loses the disks of one site at most. So in any
+ * layout, at most two replicas of a shard ever have old or empty disks.
  */
 public final class RandomFaults implements Recording.Activity {
   private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
@@ -98,9 +98,9 @@ public final class RandomFaults implements Recording.Activity {
     boolean isLong =
         secondKind == null && kind.getScope() == FaultKind.Scope.SITE && random.nextInt(5) == 0;
     List<String> primaryIds =
-        admin.getStatus().nodes().stream()
-            .filter(node -> node.role() == ClusterStatus.Role.PRIMARY)
-            .map(ClusterStatus.Node::id)
+        admin.getStatus().replicas().stream()
+            .filter(replica -> replica.role() == ClusterStatus.Role.PRIMARY)
+            .map(ClusterStatus.Replica::id)
             .toList();
 
     long startNanos = recording.getElapsedNanos();

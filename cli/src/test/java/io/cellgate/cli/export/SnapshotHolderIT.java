@@ -148,24 +148,26 @@ class SnapshotHolderIT {
   }
 
   private long countReadableReplicas() {
-    return cluster.getStatus().nodes().stream().filter(node -> node.findState().readable()).count();
+    return cluster.getStatus().replicas().stream()
+        .filter(replica -> replica.state().readable())
+        .count();
   }
 
   private long countScansInSiteC() {
-    return cluster.getStatus().nodes().stream()
-        .filter(node -> node.id().equals("shard-0-c-0"))
-        .mapToLong(node -> countSnapshots(node, SnapshotKind.SCAN))
+    return cluster.getStatus().replicas().stream()
+        .filter(replica -> replica.id().equals("shard-0-c-0"))
+        .mapToLong(replica -> countSnapshots(replica, SnapshotKind.SCAN))
         .sum();
   }
 
   private List<String> findHolderIds() {
-    return cluster.getStatus().nodes().stream()
-        .filter(node -> countSnapshots(node, SnapshotKind.TRANSACTION) > 0)
-        .map(ClusterStatus.Node::id)
+    return cluster.getStatus().replicas().stream()
+        .filter(replica -> countSnapshots(replica, SnapshotKind.TRANSACTION) > 0)
+        .map(ClusterStatus.Replica::id)
         .toList();
   }
 
-  private static long countSnapshots(ClusterStatus.Node node, SnapshotKind kind) {
-    return node.findState().retainedSnapshots().stream().filter(cut -> cut.kind() == kind).count();
+  private static long countSnapshots(ClusterStatus.Replica replica, SnapshotKind kind) {
+    return replica.state().retainedSnapshots().stream().filter(cut -> cut.kind() == kind).count();
   }
 }

@@ -7,6 +7,7 @@ import io.cellgate.server.admin.ClusterStatus;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.DataDirectory;
 import io.cellgate.server.config.DurableFiles;
+import io.cellgate.server.config.NodeLayout;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -72,6 +73,10 @@ public final class TestCluster implements AutoCloseable {
   /** Starts a cluster with 40 ms between sites. */
   public static TestCluster start(int shardCount) {
     return start(LocalCluster.Options.DEFAULT.withShardCount(shardCount));
+  }
+
+  public static TestCluster start(int shardCount, NodeLayout layout) {
+    return start(LocalCluster.Options.DEFAULT.withShardCount(shardCount).withLayout(layout));
   }
 
   /** Starts a cluster on free ports. */
@@ -146,9 +151,9 @@ public final class TestCluster implements AutoCloseable {
     return name;
   }
 
-  /** Sends SIGKILL and waits until the processes are gone. */
+  /** Sends SIGKILL and waits for the exits. Here and below, a replica's id names its node. */
   public void kill(String... ids) {
-    launcher.killProcesses(List.of(ids));
+    launcher.killProcesses(getProcessIds(ids));
   }
 
   public void killSite(String site) {
@@ -156,17 +161,22 @@ public final class TestCluster implements AutoCloseable {
   }
 
   public void pause(String... ids) {
-    launcher.pauseProcesses(List.of(ids));
+    launcher.pauseProcesses(getProcessIds(ids));
   }
 
   public void resume(String... ids) {
-    launcher.resumeProcesses(List.of(ids));
+    launcher.resumeProcesses(getProcessIds(ids));
   }
 
   /** Kills {@code id} and deletes its data directory. */
   public void wipe(String id) {
     kill(id);
-    DurableFiles.deleteTree(new DataDirectory(config, id).getPath());
+    DurableFiles.deleteTree(getProcessDirectory(id));
+  }
+
+  /** Returns the data directory of the process {@code id}, or of the replica's node. */
+  public Path getProcessDirectory(String id) {
+    return new DataDirectory(config, config.getTopology().getProcessId(id)).getPath();
   }
 
   public ProcessLauncher getLauncher() {
@@ -194,6 +204,10 @@ public final class TestCluster implements AutoCloseable {
   public void close() {
     Runtime.getRuntime().removeShutdownHook(shutdownHook);
     destroyCluster();
+  }
+
+  private List<String> getProcessIds(String... ids) {
+    return Stream.of(ids).map(config.getTopology()::getProcessId).distinct().toList();
   }
 
   private void destroyCluster() {

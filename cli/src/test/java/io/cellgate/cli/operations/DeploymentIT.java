@@ -111,7 +111,7 @@ class DeploymentIT {
     runOnHost(HOSTS.get(1), "down").requireSuccess();
     Notes.assertServing(connector);
     assertThat(runAsOperator(replaceCommand).requireSuccess())
-        .contains("Processes informed: 6", "router-west-0 is now at", "shard-0-west-0 is now at");
+        .contains("Processes informed: 6", "router-west-0 is now at", "node-west-0 is now at");
     assertThat(runAsOperator("certificates").requireSuccess())
         .contains("Issued certificates for " + NEW_HOST + ".");
     copyFilesToHost(NEW_HOST);

@@ -69,12 +69,11 @@ class ForcedRecoveryIT {
   }
 
   private static void stopSurvivors(TestCluster cluster) {
-    long committedIndex =
-        cluster.getStatus().findPrimary(0).findState().replication().committedIndex();
+    long committedIndex = cluster.getStatus().findPrimary(0).state().replication().committedIndex();
     for (String id : SURVIVOR_IDS) {
       Waiting.waitUntil(
           id + " has synced every write",
-          () -> cluster.getStatus().getNode(id).findState().appliedIndex() > committedIndex);
+          () -> cluster.getStatus().getReplica(id).state().appliedIndex() > committedIndex);
     }
     cluster.kill(SURVIVOR_IDS);
   }

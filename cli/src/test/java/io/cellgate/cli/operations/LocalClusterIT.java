@@ -13,6 +13,7 @@ import io.cellgate.server.admin.AdminRequest;
 import io.cellgate.server.admin.ClusterAdmin;
 import io.cellgate.server.admin.ClusterStatus;
 import io.cellgate.server.config.ClusterConfig;
+import io.cellgate.server.config.NodeLayout;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
@@ -23,6 +24,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -40,7 +42,7 @@ class LocalClusterIT {
 
   @BeforeAll
   void startCluster() throws Exception {
-    cluster = TestCluster.start(1);
+    cluster = TestCluster.start(1, NodeLayout.NODE_PER_REPLICA);
     Notes.createTable(() -> cluster.connect("a"));
   }
 
@@ -212,7 +214,8 @@ class LocalClusterIT {
   void clusterProcessCannotSendOperatorRequests() {
     ClusterConfig config = cluster.getConfig();
     try (ClusterAdmin admin = new ClusterAdmin(config, config.createCredentials("router-a-0"))) {
-      assertThat(admin.sendRequest(List.of("shard-0-a-0"), new AdminRequest.AcceptDataLoss()))
+      assertThat(
+              admin.sendRequest(List.of("shard-0-a-0"), new AdminRequest.AcceptDataLoss(Set.of(0))))
           .containsValue("only the operator may change a process");
     }
   }

@@ -52,11 +52,11 @@ class RecoveryIT {
                   .requireFailure())
           .contains("needs no recovery");
       long committedIndex =
-          cluster.getStatus().findPrimary(0).findState().replication().committedIndex();
+          cluster.getStatus().findPrimary(0).state().replication().committedIndex();
       Waiting.waitUntil(
           "the survivor has every write",
           () ->
-              cluster.getStatus().getNode("shard-0-c-0").findState().appliedIndex()
+              cluster.getStatus().getReplica("shard-0-c-0").state().appliedIndex()
                   >= committedIndex);
       String[] lostIds = {"shard-0-a-0", "shard-0-a-1", "shard-0-b-0", "shard-0-b-1"};
       cluster.kill(lostIds);

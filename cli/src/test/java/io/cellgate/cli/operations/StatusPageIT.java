@@ -5,10 +5,13 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.cli.harness.Waiting;
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.node.NodeStatus;
+import io.cellgate.server.admin.AdminReply;
 import io.cellgate.server.admin.ClusterStatus;
 import io.cellgate.server.admin.ProcessStatus;
 import io.cellgate.server.admin.ServerStatus;
+import io.cellgate.server.admin.StatusAssembler;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.Json;
 import io.cellgate.server.config.ProcessConfig;
@@ -21,8 +24,8 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -40,12 +43,6 @@ import org.openqa.selenium.chrome.ChromeOptions;
 /** The status page in headless Chromium, for 256 shards that have lost site b. */
 class StatusPageIT {
   private static final String HOSTILE_PROBLEM = "<img src=x onerror=alert(1)>";
-  private static final String NODE_STATE =
-      """
-      {"replication": {"term": 3}, "applied_index": 182734, "closed_position": 95000000000,
-       "frozen_cuts": [{"id": 7, "owner": "export of orders", "position": 5000000000,
-                        "remaining_lease_nanos": 3600000000000, "retained_bytes": 12000000}]}
-      """;
 
   private final EventLoops loops = new EventLoops("test", 1, Throwable::printStackTrace);
   private ChromeDriver browser;
@@ -81,8 +78,8 @@ class StatusPageIT {
     Waiting.waitUntil("the status is shown", () -> getText("updated").startsWith("Updated"));
 
     assertThat(getText("summary"))
-        .contains("256 / 256", "853 / 1,280", "20,000 ms", "Refusals since start\n28");
-    assertThat(browser.findElements(By.cssSelector("#grid .copy"))).hasSize(1280);
+        .contains("256 / 256", "4 / 6", "20,000 ms", "Refusals since start\n28");
+    assertThat(browser.findElements(By.cssSelector("#grid .marker"))).hasSize(1280);
     assertThat(browser.findElements(By.cssSelector("#grid .primary"))).hasSize(256);
     assertThat(browser.findElements(By.cssSelector("#grid .lagging"))).hasSize(1);
     assertThat(
@@ -90,6 +87,7 @@ class StatusPageIT {
                 "const grid = document.getElementById('grid');"
                     + "return grid.scrollWidth <= grid.clientWidth && grid.getBoundingClientRect().bottom <= innerHeight"))
         .isEqualTo(true);
+    assertThat(getText("nodes")).contains("node-b-0 b b1.example down");
     assertThat(getText("exports")).contains("export of orders 90 s 256 / 256 853 3,600 s 12 MB");
     assertThat(getText("problems")).contains("and 426 more", HOSTILE_PROBLEM);
     assertThat(browser.findElements(By.tagName("img"))).isEmpty();
@@ -99,7 +97,7 @@ class StatusPageIT {
         "a selected shard's replicas are shown",
         () -> {
           browser.findElement(By.id("shard-7")).click();
-          return getText("copies").contains("shard-7-a-0");
+          return getText("replicas").contains("shard-7-a-0 node-a-");
         });
     failing.set(true);
     Waiting.waitUntil(
@@ -147,78 +145,41 @@ class StatusPageIT {
   }
 
   private static ClusterStatus createStatus(ClusterConfig config) {
-    List<ClusterStatus.Router> routers =
-        config.getRouters().stream()
-            .map(router ->
-                router.site().equals("b")
-                    ? new ClusterStatus.Router(
-                        router.id(),
-                        "b",
-                        router.host(),
-                        3306,
-                        0,
-                        null,
-                        null,
-                        "it is not reachable",
-                        null)
-                    : new ClusterStatus.Router(
-                        router.id(),
-                        router.site(),
-                        router.host(),
-                        3306,
-                        0,
-                        1L,
-                        140L,
-                        "",
-                        createProcess(null, Map.of("sql_errors_total{code=\"9003\"}", 7L))))
-            .toList();
-    List<ClusterStatus.Node> nodes = new ArrayList<>();
+    Map<String, Map<String, NodeStatus>> statesByNode = new HashMap<>();
     Set<Integer> shardsWithPrimary = new HashSet<>();
-    for (ProcessConfig node : config.getNodes()) {
-      if (node.site().equals("b")) {
-        nodes.add(
-            new ClusterStatus.Node(
-                node.id(),
-                "b",
-                node.shard(),
-                ClusterStatus.Role.DOWN,
-                node.host(),
-                0,
-                null,
-                "",
-                0,
-                null,
-                0,
-                "it is not reachable",
-                null));
-        continue;
+    for (ReplicaSpec replica : config.getTopology().getReplicas()) {
+      if (!replica.site().equals("b")) {
+        boolean lagging = replica.id().equals("shard-7-a-0");
+        String state =
+            """
+            {"role": "%s", "replication": {"term": 3, "problem": "%s"}, "closed_position": %d000000000,
+             "applied_index": 182734, "readable": true, "reads_served": 5000, "in_doubt": [],
+             "frozen_cuts": [{"id": 7, "owner": "export of orders", "position": 5000000000,
+                              "remaining_lease_nanos": 3600000000000, "retained_bytes": 12000000}]}
+            """
+                .formatted(
+                    shardsWithPrimary.add(replica.shard()) ? "PRIMARY" : "REPLICA",
+                    lagging ? HOSTILE_PROBLEM : "",
+                    lagging ? 75 : 95);
+        statesByNode
+            .computeIfAbsent(replica.nodeId(), _ -> new HashMap<>())
+            .put(replica.id(), Json.decode(state.getBytes(UTF_8), NodeStatus.class));
       }
-      ClusterStatus.Role role =
-          shardsWithPrimary.add(node.shard())
-              ? ClusterStatus.Role.PRIMARY
-              : ClusterStatus.Role.REPLICA;
-      boolean lagging = node.id().equals("shard-7-a-0");
-      NodeStatus state = Json.decode(NODE_STATE.getBytes(UTF_8), NodeStatus.class);
-      nodes.add(
-          new ClusterStatus.Node(
-              node.id(),
-              node.site(),
-              node.shard(),
-              role,
-              node.host(),
-              0,
-              1L,
-              "",
-              5000,
-              lagging ? 20_000L : 20L,
-              0,
-              lagging ? HOSTILE_PROBLEM : "",
-              createProcess(state, Map.of())));
     }
-    return new ClusterStatus(config.getSettings().formatClusterId(), routers, nodes);
-  }
-
-  private static ProcessStatus createProcess(NodeStatus state, Map<String, Long> counters) {
-    return new ProcessStatus(1, 0, 0, 0, 1, false, counters, new ServerStatus("", state, null));
+    Map<String, AdminReply> replies = new HashMap<>();
+    for (ProcessConfig process : config.getProcesses()) {
+      ServerStatus server =
+          new ServerStatus(
+              "",
+              statesByNode.getOrDefault(process.id(), Map.of()),
+              process.isRouter() ? new ServerStatus.Router(1, 140_000_000, 0, List.of()) : null);
+      Map<String, Long> counters = Map.of("sql_errors_total{code=\"9003\"}", 7L);
+      replies.put(
+          process.id(),
+          process.site().equals("b")
+              ? AdminReply.createFailure("it is not reachable")
+              : new AdminReply(new ProcessStatus(1, 0, 0, 0, 1, false, counters, server), ""));
+    }
+    return new StatusAssembler(config, replies, false).assembleStatus();
   }
 }

@@ -24,10 +24,10 @@ class DiscardedWriteIT {
       Queries.execute(connection, "CREATE TABLE items (id INT PRIMARY KEY, state VARCHAR(10))");
       Queries.execute(connection, "INSERT INTO items VALUES (1, 'kept')");
       long committedIndex =
-          cluster.getStatus().findPrimary(0).findState().replication().committedIndex();
+          cluster.getStatus().findPrimary(0).state().replication().committedIndex();
       Waiting.waitUntil(
           "the survivor has the row",
-          () -> cluster.getStatus().getNode(SURVIVOR).findState().appliedIndex() >= committedIndex);
+          () -> cluster.getStatus().getReplica(SURVIVOR).state().appliedIndex() >= committedIndex);
       cluster.kill(SURVIVOR);
       Queries.execute(connection, "UPDATE items SET state = 'discarded' WHERE id = 1");
       assertPointReadsReturn(connection, "discarded");

@@ -89,8 +89,9 @@ class ReplicaReadIT extends AbstractFaultIT {
   }
 
   private void lagReplicas(String site, Duration delay) {
-    cluster.getStatus().nodes().stream()
-        .filter(node -> node.site().equals(site) && node.role() == ClusterStatus.Role.REPLICA)
-        .forEach(node -> cluster.getAdmin().setLag(node.id(), delay));
+    cluster.getStatus().replicas().stream()
+        .filter(
+            replica -> replica.site().equals(site) && replica.role() == ClusterStatus.Role.REPLICA)
+        .forEach(replica -> cluster.getAdmin().setLag(replica.id(), delay));
   }
 }

@@ -35,10 +35,10 @@ class LostSchemaChangeIT {
           "the insert is resolved",
           () -> cluster.runCommand("cluster", "in-doubt").output().contains("No transaction"));
       long committedIndex =
-          cluster.getStatus().findPrimary(0).findState().replication().committedIndex();
+          cluster.getStatus().findPrimary(0).state().replication().committedIndex();
       Waiting.waitUntil(
           "the survivor has the rows",
-          () -> cluster.getStatus().getNode(SURVIVOR).findState().appliedIndex() >= committedIndex);
+          () -> cluster.getStatus().getReplica(SURVIVOR).state().appliedIndex() >= committedIndex);
       cluster.kill(SURVIVOR);
       execute(
           connection,

@@ -6,6 +6,7 @@ import io.cellgate.cli.harness.TestCluster;
 import io.cellgate.cli.harness.Waiting;
 import io.cellgate.server.admin.ClusterStatus;
 import io.cellgate.server.config.DataDirectory;
+import io.cellgate.server.config.NodeLayout;
 import io.cellgate.workload.client.Statements;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -32,7 +33,7 @@ class CorruptedFileIT {
 
   @Test
   void corruptedAndUnreadableFilesAreDetectedAndRebuilt() throws Exception {
-    try (TestCluster cluster = TestCluster.start(1)) {
+    try (TestCluster cluster = TestCluster.start(1, NodeLayout.NODE_PER_REPLICA)) {
       NodeDisks disks = new NodeDisks(cluster.getConfig());
       List<String> rows = insertRows(cluster);
       Waiting.waitUntil("the replica serves the rows", () -> readFromReplica(cluster, rows));

@@ -85,6 +85,7 @@ public final class ReadService {
   private final LongAdder readsServed;
   private final LongAdder readsWaited;
   private final LongAdder freshnessRefusals;
+  private long servedCount;
   private long lastSequence;
 
   public ReadService(NodeContext context, ReadQueue queue, RetainedSnapshots retainedSnapshots) {
@@ -297,6 +298,11 @@ public final class ReadService {
   void sendRows(Call call, Reply reply) {
     call.reply(reply);
     readsServed.increment();
+    servedCount++;
+  }
+
+  public long getServedCount() {
+    return servedCount;
   }
 
   private boolean suspendRead(PendingRead read, long awaitedPosition) {

@@ -3,7 +3,7 @@ package io.cellgate.server.admin;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.cellgate.server.config.Faults;
-import io.cellgate.transport.netty.Peer;
+import java.util.Set;
 
 /**
  * A JSON message on {@code Service.ADMIN}. Each is answered in order by an {@link AdminReply}. Any
@@ -26,9 +26,10 @@ public sealed interface AdminRequest {
   record SetDraining(boolean draining) implements AdminRequest {}
 
   /** Announces a replaced node. It has no effect unless its generation is the highest known. */
-  record SetAddress(Peer peer) implements AdminRequest {}
+  record SetAddress(ProcessAddress address) implements AdminRequest {}
 
-  record TransferPrimary(int replicaIndex) implements AdminRequest {}
+  record TransferPrimary(int shard, int replicaIndex) implements AdminRequest {}
 
-  record AcceptDataLoss() implements AdminRequest {}
+  /** Applies to those of {@code shards} that the node hosts. */
+  record AcceptDataLoss(Set<Integer> shards) implements AdminRequest {}
 }

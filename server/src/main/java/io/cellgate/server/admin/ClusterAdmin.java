@@ -2,6 +2,7 @@ package io.cellgate.server.admin;
 
 import static java.util.Objects.requireNonNull;
 
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.node.NodeStatus;
 import io.cellgate.server.CommandException;
 import io.cellgate.server.config.ClusterConfig;
@@ -13,6 +14,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /** Status, faults and operator commands for a running cluster. Calls block and are thread-safe. */
@@ -85,10 +87,14 @@ public final class ClusterAdmin implements AutoCloseable {
     updateFaults(faults -> faults.withPartition(site));
   }
 
-  /** Delays a node's apply, or a router's RESOLVE after PREPARE. */
+  /** Delays the apply of a replica or of all of a node's, or a router's RESOLVE after PREPARE. */
   public void setLag(String id, Duration delay) {
-    ProcessConfig process = config.getProcess(id);
-    updateFaults(faults -> faults.withLag(process.id(), delay));
+    setLag(List.of(id), delay);
+  }
+
+  public void setLag(List<String> ids, Duration delay) {
+    ids.forEach(id -> config.getProcess(config.getTopology().getProcessId(id)));
+    updateFaults(faults -> faults.withLag(ids, delay));
   }
 
   /** Adds {@code delay} to each fsync of a node's log. */
@@ -101,51 +107,57 @@ public final class ClusterAdmin implements AutoCloseable {
     updateFaults(_ -> Faults.NONE);
   }
 
-  /** Makes {@code nodeId} its shard's primary. */
-  public void movePrimary(String nodeId) {
-    int shard = config.getNode(nodeId).shard();
-    List<String> replicaIds = config.getReplicaIds(shard);
+  /** Makes {@code replica} its shard's primary. */
+  public void movePrimary(ReplicaSpec replica) {
+    List<ReplicaSpec> replicas = config.getReplicas(replica.shard());
     Polling.waitUntilResolved(
-        nodeId + " did not become primary",
+        replica.id() + " did not become primary",
         TRANSFER_TIMEOUT,
         () -> {
           AdminReply reply =
               requireNonNull(
-                  client.sendRequest(List.of(nodeId), new AdminRequest.GetStatus()).get(nodeId));
+                  client
+                      .sendRequest(List.of(replica.nodeId()), new AdminRequest.GetStatus())
+                      .get(replica.nodeId()));
           ProcessStatus target = reply.status();
           if (target == null || target.draining()) {
             throw new CommandException(
-                nodeId
+                replica.id()
                     + " cannot become primary: "
                     + (target == null ? reply.error() : "it is drained"));
           }
-          NodeStatus state = requireNonNull(target.server().node());
+          NodeStatus state = target.server().replicas().get(replica.id());
+          String problem = ServerStatus.describeProblem(state);
+          if (state == null) {
+            return List.of(problem);
+          }
           if (state.role() == NodeStatus.Role.PRIMARY) {
             return List.of();
           }
           if (state.replication().primaryIndex() >= 0) {
             sendRequest(
-                List.of(replicaIds.get(state.replication().primaryIndex())),
-                new AdminRequest.TransferPrimary(replicaIds.indexOf(nodeId)));
+                List.of(replicas.get(state.replication().primaryIndex()).nodeId()),
+                new AdminRequest.TransferPrimary(replica.shard(), replicas.indexOf(replica)));
           }
-          return List.of(
-              ("its role is " + state.role() + ". " + target.server().problem()).strip());
+          return List.of(("its role is " + state.role() + ". " + problem).strip());
         });
   }
 
-  /** Waits until none of {@code ids} is a primary. */
+  /** Waits until none of the processes {@code ids} hosts a primary. */
   public void waitUntilDrained(Collection<String> ids) {
+    Set<String> drainedIds = Set.copyOf(ids);
     Polling.waitUntilResolved(
         "primaries did not move away",
         TRANSFER_TIMEOUT,
         () -> {
           ClusterStatus status = getStatus();
-          return status.nodes().stream()
-              .filter(node -> ids.contains(node.id()) && node.process() != null)
-              .filter(node ->
-                  node.role() == ClusterStatus.Role.PRIMARY
-                      || status.findPrimary(node.shard()) == null)
-              .map(node -> "shard " + node.shard() + " has no primary other than " + node.id())
+          return status.replicas().stream()
+              .filter(replica -> drainedIds.contains(replica.node()) && replica.state() != null)
+              .filter(replica ->
+                  replica.role() == ClusterStatus.Role.PRIMARY
+                      || status.findPrimary(replica.shard()) == null)
+              .map(replica ->
+                  "shard " + replica.shard() + " has no primary other than " + replica.id())
               .toList();
         });
   }

@@ -2,16 +2,23 @@ package io.cellgate.server.admin;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonValue;
 import io.cellgate.node.NodeStatus;
+import io.cellgate.server.config.Placement;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
-/** The state of every process; the output of {@code cluster status --json}. */
-public record ClusterStatus(String clusterId, List<Router> routers, List<Node> nodes) {
+/**
+ * The state of every process and replica; the output of {@code cluster status --json}.
+ *
+ * @param replicas by shard, and each shard's in order of preference as primary
+ */
+public record ClusterStatus(
+    String clusterId, List<Router> routers, List<Node> nodes, List<Replica> replicas) {
   public enum Role {
     PRIMARY,
     REPLICA,
@@ -45,48 +52,71 @@ public record ClusterStatus(String clusterId, List<Router> routers, List<Node> n
       @Nullable ProcessStatus process) {}
 
   /**
-   * One node.
+   * One node, with the sum or the maximum of its replicas' values.
    *
-   * @param lagMillis how far its closed position is behind the highest of its shard
+   * @param shard null if it hosts several replicas
+   * @param role recovering if any of its replicas is, and otherwise primary if any is
    */
   public record Node(
       String id,
       String site,
-      int shard,
+      @Nullable Integer shard,
       Role role,
       String host,
       int httpPort,
       @Nullable Long pid,
       String dataDir,
+      int replicaCount,
+      int primaryCount,
       long readsServed,
       @Nullable Long lagMillis,
       int inDoubtCount,
       String problem,
-      @Nullable ProcessStatus process) {
-    public @Nullable NodeStatus findState() {
-      return process == null ? null : process.server().node();
-    }
-  }
+      @Nullable ProcessStatus process) {}
 
-  public List<Node> getReplicas(int shard) {
-    return nodes.stream().filter(node -> node.shard() == shard).toList();
+  /**
+   * One replica.
+   *
+   * @param lagMillis how far its closed position is behind the highest of its shard
+   * @param state null unless it runs; the JSON output has it in the node's {@code process}
+   */
+  public record Replica(
+      String id,
+      String node,
+      String site,
+      int shard,
+      Role role,
+      boolean draining,
+      long readsServed,
+      @Nullable Long lagMillis,
+      int inDoubtCount,
+      String problem,
+      @JsonIgnore @Nullable NodeStatus state) {}
+
+  public List<Replica> getReplicas(int shard) {
+    return replicas.subList(shard * Placement.REPLICA_COUNT, (shard + 1) * Placement.REPLICA_COUNT);
   }
 
   public Node getNode(String id) {
     return nodes.stream().filter(node -> node.id().equals(id)).findFirst().orElseThrow();
   }
 
+  public Replica getReplica(String id) {
+    return replicas.stream().filter(replica -> replica.id().equals(id)).findFirst().orElseThrow();
+  }
+
   /** Returns the primary of {@code shard}, or null. A deposed one may not know it yet. */
-  public @Nullable Node findPrimary(int shard) {
+  public @Nullable Replica findPrimary(int shard) {
     return getReplicas(shard).stream()
-        .filter(node -> node.role() == Role.PRIMARY)
+        .filter(replica -> replica.role() == Role.PRIMARY)
         .max(
-            Comparator.comparingLong(node -> requireNonNull(node.findState()).replication().term()))
+            Comparator.comparingLong(
+                replica -> requireNonNull(replica.state()).replication().term()))
         .orElse(null);
   }
 
   public int countShards() {
-    return nodes.getLast().shard() + 1;
+    return replicas.size() / Placement.REPLICA_COUNT;
   }
 
   /** Returns the shards with no primary, and the running processes that cannot serve. */

@@ -3,14 +3,34 @@ package io.cellgate.server.admin;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.cellgate.node.NodeStatus;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The protocol state of a node or a router.
  *
  * @param problem why the process cannot serve; empty if it can
+ * @param replicas the running replicas of a node, by id
  */
-public record ServerStatus(String problem, @Nullable NodeStatus node, @Nullable Router router) {
+public record ServerStatus(
+    String problem, Map<String, NodeStatus> replicas, @Nullable Router router) {
+  /** Returns why {@code replica}, which is null until it has started, cannot serve, or nothing. */
+  public static String describeProblem(@Nullable NodeStatus replica) {
+    if (replica == null) {
+      return "it is starting";
+    }
+    if (!replica.replication().problem().isEmpty() || replica.readable()) {
+      return replica.replication().problem();
+    }
+    return "it has no recent freshness proof, so it serves no reads";
+  }
+
+  /** Returns the state of a node with one replica, which the JSON output also has as "node". */
+  @JsonProperty(value = "node", access = JsonProperty.Access.READ_ONLY)
+  public @Nullable NodeStatus findOnlyReplica() {
+    return replicas.size() == 1 ? replicas.values().iterator().next() : null;
+  }
+
   /**
    * A router's view of the shards.
    *

@@ -2,17 +2,23 @@ package io.cellgate.server.admin;
 
 import static java.util.Objects.requireNonNull;
 
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.node.NodeStatus;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.DataDirectory;
 import io.cellgate.server.config.ProcessConfig;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Combines the processes' replies into a {@link ClusterStatus}. */
-final class StatusAssembler {
-  private static final String READS_SERVED_COUNTER = "node_reads_served_total";
+public final class StatusAssembler {
 
   private final ClusterConfig config;
   private final Map<String, AdminReply> replies;
@@ -21,27 +27,34 @@ final class StatusAssembler {
   /**
    * @param readsLockFiles whether to find the pid of a silent process from its data directory
    */
-  StatusAssembler(ClusterConfig config, Map<String, AdminReply> replies, boolean readsLockFiles) {
+  public StatusAssembler(
+      ClusterConfig config, Map<String, AdminReply> replies, boolean readsLockFiles) {
     this.config = config;
     this.replies = replies;
     this.readsLockFiles = readsLockFiles;
   }
 
-  ClusterStatus assembleStatus() {
+  public ClusterStatus assembleStatus() {
+    List<ReplicaSpec> specs = config.getTopology().getReplicas();
     long[] highestPositions = new long[config.getTopology().getShardCount()];
-    for (ProcessConfig node : config.getNodes()) {
-      NodeStatus state = findState(node);
+    for (ReplicaSpec spec : specs) {
+      NodeStatus state = findState(spec);
       if (state != null) {
-        highestPositions[node.shard()] =
-            Math.max(highestPositions[node.shard()], state.closedPosition());
+        highestPositions[spec.shard()] =
+            Math.max(highestPositions[spec.shard()], state.closedPosition());
       }
     }
+    List<ClusterStatus.Replica> replicas =
+        specs.stream().map(spec -> assembleReplica(spec, highestPositions[spec.shard()])).toList();
+    Map<String, List<ClusterStatus.Replica>> replicasByNode =
+        replicas.stream().collect(Collectors.groupingBy(ClusterStatus.Replica::node));
     return new ClusterStatus(
         config.getSettings().formatClusterId(),
         config.getRouters().stream().map(this::assembleRouter).toList(),
         config.getNodes().stream()
-            .map(node -> assembleNode(node, highestPositions[node.shard()]))
-            .toList());
+            .map(node -> assembleNode(node, requireNonNull(replicasByNode.get(node.id()))))
+            .toList(),
+        replicas);
   }
 
   private ClusterStatus.Router assembleRouter(ProcessConfig router) {
@@ -65,34 +78,63 @@ final class StatusAssembler {
         process);
   }
 
-  private ClusterStatus.Node assembleNode(ProcessConfig node, long highestPosition) {
-    ProcessStatus process = getReply(node).status();
-    NodeStatus state = findState(node);
-    return new ClusterStatus.Node(
-        node.id(),
-        node.site(),
-        node.shard(),
-        state == null ? ClusterStatus.Role.DOWN : ClusterStatus.Role.valueOf(state.role().name()),
-        node.host(),
-        node.httpPort(),
-        findPid(node),
-        new DataDirectory(config, node.id()).getPath().toString(),
-        process == null ? 0 : process.counters().getOrDefault(READS_SERVED_COUNTER, 0L),
+  private ClusterStatus.Replica assembleReplica(ReplicaSpec spec, long highestPosition) {
+    AdminReply reply = getReply(config.getProcess(spec.nodeId()));
+    ProcessStatus process = reply.status();
+    NodeStatus state = findState(spec);
+    ClusterStatus.Role absentRole =
+        process == null ? ClusterStatus.Role.DOWN : ClusterStatus.Role.RECOVERING;
+    return new ClusterStatus.Replica(
+        spec.id(),
+        spec.nodeId(),
+        spec.site(),
+        spec.shard(),
+        state == null ? absentRole : ClusterStatus.Role.valueOf(state.role().name()),
+        process != null && process.draining(),
+        state == null ? 0 : state.readsServed(),
         state == null || state.appliedIndex() == 0
             ? null
             : TimeUnit.NANOSECONDS.toMillis(highestPosition - state.closedPosition()),
         state == null ? 0 : state.inDoubt().size(),
+        process == null ? reply.error() : ServerStatus.describeProblem(state),
+        state);
+  }
+
+  private ClusterStatus.Node assembleNode(
+      ProcessConfig node, List<ClusterStatus.Replica> replicas) {
+    List<ClusterStatus.Role> roles = replicas.stream().map(ClusterStatus.Replica::role).toList();
+    return new ClusterStatus.Node(
+        node.id(),
+        node.site(),
+        replicas.size() == 1 ? replicas.getFirst().shard() : null,
+        Stream.of(ClusterStatus.Role.RECOVERING, ClusterStatus.Role.PRIMARY)
+            .filter(roles::contains)
+            .findFirst()
+            .orElse(roles.getFirst()),
+        node.host(),
+        node.httpPort(),
+        findPid(node),
+        new DataDirectory(config, node.id()).getPath().toString(),
+        replicas.size(),
+        Collections.frequency(roles, ClusterStatus.Role.PRIMARY),
+        replicas.stream().mapToLong(ClusterStatus.Replica::readsServed).sum(),
+        replicas.stream()
+            .map(ClusterStatus.Replica::lagMillis)
+            .filter(Objects::nonNull)
+            .max(Comparator.naturalOrder())
+            .orElse(null),
+        replicas.stream().mapToInt(ClusterStatus.Replica::inDoubtCount).sum(),
         getProblem(node),
-        process);
+        getReply(node).status());
   }
 
   private AdminReply getReply(ProcessConfig process) {
     return requireNonNull(replies.get(process.id()));
   }
 
-  private @Nullable NodeStatus findState(ProcessConfig node) {
-    ProcessStatus process = getReply(node).status();
-    return process == null ? null : process.server().node();
+  private @Nullable NodeStatus findState(ReplicaSpec replica) {
+    ProcessStatus process = getReply(config.getProcess(replica.nodeId())).status();
+    return process == null ? null : process.server().replicas().get(replica.id());
   }
 
   private String getProblem(ProcessConfig process) {

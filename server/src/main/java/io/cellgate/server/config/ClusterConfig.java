@@ -1,6 +1,7 @@
 package io.cellgate.server.config;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.core.topology.Topology;
@@ -13,44 +14,62 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** A validated topology file, and the locations of the files that belong to it. Immutable. */
 public final class ClusterConfig {
   /** The name of a local cluster's topology file in its data directory. */
   public static final String LOCAL_FILE_NAME = "cluster.json";
 
+  /** Puts node-a-10 after node-a-9. */
+  private static final Comparator<String> NODE_ORDER =
+      Comparator.comparing((String id) -> id.replaceFirst("\\d+$", ""))
+          .thenComparingInt(String::length)
+          .thenComparing(Comparator.naturalOrder());
+
   private final Path file;
   private final ClusterSettings settings;
   private final List<ProcessConfig> routers;
   private final List<ProcessConfig> nodes;
   private final Map<String, ProcessConfig> processesById = new LinkedHashMap<>();
+  private final Map<String, ReplicaSpec> replicasById = new HashMap<>();
   private final Topology topology;
 
   /** Throws a {@link CommandException} if the settings or the placement are invalid. */
-  public ClusterConfig(Path file, ClusterSettings settings, List<ProcessConfig> processes) {
+  public ClusterConfig(Path file, ClusterSettings settings, Placement placement) {
     validateLinkRoundTrip(settings);
-    Placement.validateProcesses(processes);
+    PlacementRules.validatePlacement(placement);
     this.file = file.toAbsolutePath().normalize();
     this.settings = settings;
     routers =
-        processes.stream()
+        placement.processes().stream()
             .filter(ProcessConfig::isRouter)
             .sorted(Comparator.comparing(ProcessConfig::id))
             .toList();
-    nodes = Placement.sortNodes(processes);
+    List<ReplicaSpec> replicas = Placement.sortReplicas(placement.replicas());
+    replicas.forEach(replica -> replicasById.put(replica.id(), replica));
+    Map<String, ProcessConfig> nodesById =
+        placement.getNodes().stream().collect(Collectors.toMap(ProcessConfig::id, node -> node));
+    Stream<String> nodeIds =
+        placement.hasNodePerReplica()
+            ? replicas.stream().map(ReplicaSpec::nodeId)
+            : nodesById.keySet().stream().sorted(NODE_ORDER);
+    nodes = nodeIds.map(id -> requireNonNull(nodesById.get(id))).toList();
     Stream.concat(routers.stream(), nodes.stream())
         .forEach(process -> processesById.put(process.id(), process));
     topology =
         new Topology(
             settings.clusterId(),
             Duration.between(Instant.EPOCH, settings.createdAt()).toNanos(),
-            nodes.stream().map(ProcessConfig::toReplicaSpec).toList(),
+            replicas,
             routers.stream().map(ProcessConfig::toRouterSpec).toList());
   }
 
@@ -70,7 +89,7 @@ public final class ClusterConfig {
     return routers;
   }
 
-  /** Returns the nodes by shard, and each shard's in order of preference as primary. */
+  /** Returns the nodes by id or, with a node per replica, in the order of their replicas. */
   public List<ProcessConfig> getNodes() {
     return nodes;
   }
@@ -79,9 +98,22 @@ public final class ClusterConfig {
     return List.copyOf(processesById.values());
   }
 
+  public Placement getPlacement() {
+    return new Placement(getProcesses(), topology.getReplicas());
+  }
+
+  public @Nullable ReplicaSpec findReplica(String id) {
+    return replicasById.get(id);
+  }
+
   public ProcessConfig getProcess(String id) {
     ProcessConfig process = processesById.get(id);
     if (process == null) {
+      ReplicaSpec replica = findReplica(id);
+      if (replica != null) {
+        throw new CommandException(
+            "'" + id + "' is a replica, expected a process; its node is " + replica.nodeId());
+      }
       throw new CommandException(
           file
               + " has no process with id '"
@@ -121,6 +153,11 @@ public final class ClusterConfig {
   }
 
   public List<String> getReplicaIds(int shard) {
+    return getReplicas(shard).stream().map(ReplicaSpec::id).toList();
+  }
+
+  /** Returns the replicas of {@code shard}, which a user gave, in order of preference. */
+  public List<ReplicaSpec> getReplicas(int shard) {
     if (shard < 0 || shard >= topology.getShardCount()) {
       throw new CommandException(
           "shard "
@@ -128,21 +165,28 @@ public final class ClusterConfig {
               + " does not exist; the shards are 0 to "
               + (topology.getShardCount() - 1));
     }
-    return topology.getReplicas(shard).stream().map(ReplicaSpec::id).toList();
+    return topology.getReplicas(shard);
   }
 
-  public ClusterConfig withProcess(ProcessConfig process) {
+  public ClusterConfig withProcesses(List<ProcessConfig> replacements) {
     Map<String, ProcessConfig> processes = new LinkedHashMap<>(processesById);
-    processes.put(process.id(), process);
-    return new ClusterConfig(file, settings, List.copyOf(processes.values()));
+    replacements.forEach(process -> processes.put(process.id(), process));
+    return new ClusterConfig(
+        file, settings, new Placement(List.copyOf(processes.values()), topology.getReplicas()));
   }
 
-  /** Returns a checksum of what must never change: the id, site and shard of every node. */
+  /**
+   * Returns a checksum of what must never change: the id, site, shard and node of every replica.
+   */
   public long computePlacementChecksum() {
     CRC32C checksum = new CRC32C();
-    nodes.forEach(node ->
-        checksum.update(
-            (node.id() + " " + node.site() + " " + node.shard() + "\n").getBytes(UTF_8)));
+    for (ReplicaSpec replica : topology.getReplicas()) {
+      // The data directories of version 1 files store the checksum without the node.
+      String node = replica.nodeId().equals(replica.id()) ? "" : " " + replica.nodeId();
+      checksum.update(
+          (replica.id() + " " + replica.site() + " " + replica.shard() + node + "\n")
+              .getBytes(UTF_8));
+    }
     return checksum.getValue();
   }
 
@@ -195,8 +239,18 @@ public final class ClusterConfig {
   }
 
   public Map<String, Peer> getPeers() {
-    return getProcesses().stream()
-        .collect(Collectors.toMap(ProcessConfig::id, ProcessConfig::toPeer));
+    return getProcesses().stream().collect(Collectors.toMap(ProcessConfig::id, this::createPeer));
+  }
+
+  private Peer createPeer(ProcessConfig process) {
+    Set<Integer> shards =
+        process.isRouter()
+            ? Set.of()
+            : topology.getHostedReplicas(process.id()).stream()
+                .map(ReplicaSpec::shard)
+                .collect(Collectors.toUnmodifiableSet());
+    return new Peer(
+        process.id(), process.site(), process.host(), process.port(), shards, process.generation());
   }
 
   private static void validateLinkRoundTrip(ClusterSettings settings) {

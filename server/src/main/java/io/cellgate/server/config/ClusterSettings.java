@@ -29,7 +29,6 @@ public record ClusterSettings(
   public static final int DEFAULT_ROUTER_CACHE_MEBIBYTES = 256;
   public static final int DEFAULT_PACING_INTERVAL_MICROS = 1000;
   public static final String DEFAULT_SECRETS_DIRECTORY = "secrets";
-  public static final int DEFAULT_NODE_CACHE_MEBIBYTES = 256;
 
   /** Returns the settings of a new cluster, with a random id. */
   public static ClusterSettings create(

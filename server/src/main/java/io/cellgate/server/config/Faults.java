@@ -2,6 +2,7 @@ package io.cellgate.server.config;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -12,7 +13,8 @@ import java.util.TreeSet;
  * The injected faults of a cluster. They are sent to running processes, and kept in a file beside
  * the topology for processes that are paused or start later.
  *
- * @param lagNanosById a node's apply delay, or a router's delay between PREPARE and RESOLVE
+ * @param lagNanosById the apply delay of a replica or of all of a node's, or a router's delay
+ *     between PREPARE and RESOLVE
  */
 public record Faults(
     Set<String> partitionedSites,
@@ -40,18 +42,19 @@ public record Faults(
     return new Faults(sites, lagNanosById, syncDelayNanosById);
   }
 
-  public Faults withLag(String id, Duration delay) {
-    return new Faults(partitionedSites, putDelay(lagNanosById, id, delay), syncDelayNanosById);
+  public Faults withLag(List<String> ids, Duration delay) {
+    return new Faults(partitionedSites, putDelay(lagNanosById, ids, delay), syncDelayNanosById);
   }
 
   public Faults withSyncDelay(String id, Duration delay) {
-    return new Faults(partitionedSites, lagNanosById, putDelay(syncDelayNanosById, id, delay));
+    return new Faults(
+        partitionedSites, lagNanosById, putDelay(syncDelayNanosById, List.of(id), delay));
   }
 
   private static Map<String, Long> putDelay(
-      Map<String, Long> nanosById, String id, Duration delay) {
+      Map<String, Long> nanosById, List<String> ids, Duration delay) {
     Map<String, Long> updated = new TreeMap<>(nanosById);
-    updated.put(id, delay.toNanos());
+    ids.forEach(id -> updated.put(id, delay.toNanos()));
     return updated;
   }
 }

@@ -3,6 +3,7 @@ package io.cellgate.server.config;
 import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.server.CommandException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,9 +14,13 @@ import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Reads and writes the topology file. */
 public final class TopologyFile {
@@ -23,7 +28,10 @@ public final class TopologyFile {
   public static final int MAX_SHARD_COUNT = 4096;
   public static final Duration MAX_LINK_ROUND_TRIP = Duration.ofMillis(300);
 
-  private static final int VERSION = 1;
+  /** Each node has a {@code shard} field, and hosts one replica with the node's id. */
+  private static final int NODE_PER_REPLICA_VERSION = 1;
+
+  private static final int VERSION = 2;
   private static final int MAX_FILE_BYTES = 16 << 20;
 
   private TopologyFile() {}
@@ -49,13 +57,14 @@ public final class TopologyFile {
     }
   }
 
-  /** Writes {@code config} to its file, one process to a line. */
+  /** Writes {@code config} to its file, one process or replica to a line. */
   public static void write(ClusterConfig config) {
     ClusterSettings settings = config.getSettings();
+    boolean hasNodePerReplica = config.getPlacement().hasNodePerReplica();
     ObjectNode fields =
         Json.MAPPER
             .createObjectNode()
-            .put("version", VERSION)
+            .put("version", hasNodePerReplica ? NODE_PER_REPLICA_VERSION : VERSION)
             .put("cluster_id", settings.formatClusterId())
             .put("created_at", settings.createdAt().toString())
             .put("data_dir", settings.dataDirectory())
@@ -74,9 +83,20 @@ public final class TopologyFile {
         .properties()
         .forEach(
             field -> text.append("  \"%s\": %s,\n".formatted(field.getKey(), field.getValue())));
-    text.append(formatProcesses("routers", config.getRouters())).append(",\n");
-    text.append(formatProcesses("nodes", config.getNodes())).append("\n}\n");
-    DurableFiles.writeFile(config.getFile(), text.toString());
+    text.append(formatArray("routers", config.getRouters(), router -> formatProcess(router, null)))
+        .append(",\n");
+    text.append(
+        formatArray(
+            "nodes",
+            config.getNodes(),
+            node -> formatProcess(node, hasNodePerReplica ? config.findReplica(node.id()) : null)));
+    if (!hasNodePerReplica) {
+      text.append(",\n")
+          .append(
+              formatArray(
+                  "replicas", config.getTopology().getReplicas(), TopologyFile::formatReplica));
+    }
+    DurableFiles.writeFile(config.getFile(), text.append("\n}\n").toString());
   }
 
   /** Returns {@code text} as a site name or process id, or throws IllegalArgumentException. */
@@ -89,15 +109,15 @@ public final class TopologyFile {
   }
 
   private static ClusterConfig readConfig(Path file, FieldReader fields) {
-    fields.readInteger("version", null, VERSION, VERSION);
-    List<ProcessConfig> processes =
-        new ArrayList<>(fields.readObjects("routers", router -> readProcess(router, true)));
-    processes.addAll(fields.readObjects("nodes", node -> readProcess(node, false)));
+    Placement placement = readPlacement(fields);
     String listenAddress =
         fields.readValue("listen_address", "", text -> text.isEmpty() ? "" : Hosts.parse(text));
     boolean loopbackOnly =
         (listenAddress.isEmpty() || Hosts.isLoopback(listenAddress))
-            && processes.stream().map(ProcessConfig::host).distinct().allMatch(Hosts::isLoopback);
+            && placement.processes().stream()
+                .map(ProcessConfig::host)
+                .distinct()
+                .allMatch(Hosts::isLoopback);
     ClusterSettings settings =
         new ClusterSettings(
             fields.readValue("cluster_id", null, TopologyFile::parseClusterId),
@@ -112,7 +132,7 @@ public final class TopologyFile {
             fields.readBoolean("allow_faults", false),
             fields.readValue("link_rtt", Duration.ZERO, Durations::parse),
             fields.readInteger(
-                "node_cache_mib", ClusterSettings.DEFAULT_NODE_CACHE_MEBIBYTES, 1, 1 << 20),
+                "node_cache_mib", placement.computeDefaultCacheMebibytes(), 1, 1 << 20),
             fields.readInteger(
                 "router_cache_mib", ClusterSettings.DEFAULT_ROUTER_CACHE_MEBIBYTES, 0, 1 << 16),
             fields.readInteger("router_threads", 0, 0, 256),
@@ -120,7 +140,51 @@ public final class TopologyFile {
                 "pacing_interval_us", ClusterSettings.DEFAULT_PACING_INTERVAL_MICROS, 0, 2000),
             fields.readBoolean("read_log", false));
     fields.rejectUnknownFields();
-    return new ClusterConfig(file, settings, processes);
+    return new ClusterConfig(file, settings, placement);
+  }
+
+  private static Placement readPlacement(FieldReader fields) {
+    int version = fields.readInteger("version", null, NODE_PER_REPLICA_VERSION, VERSION);
+    List<ProcessConfig> processes =
+        new ArrayList<>(fields.readObjects("routers", router -> readProcess(router, true)));
+    if (version == NODE_PER_REPLICA_VERSION) {
+      List<ReplicaSpec> replicas =
+          fields.readObjects(
+              "nodes",
+              nodeFields -> {
+                ProcessConfig node = readProcess(nodeFields, false);
+                processes.add(node);
+                return new ReplicaSpec(node.id(), node.site(), readShard(nodeFields), node.id());
+              });
+      return new Placement(processes, replicas);
+    }
+    List<ProcessConfig> nodes = fields.readObjects("nodes", node -> readProcess(node, false));
+    processes.addAll(nodes);
+    Map<String, ProcessConfig> nodesById = new HashMap<>();
+    nodes.forEach(node -> nodesById.put(node.id(), node));
+    return new Placement(
+        processes, fields.readObjects("replicas", replica -> readReplica(replica, nodesById)));
+  }
+
+  private static ReplicaSpec readReplica(FieldReader fields, Map<String, ProcessConfig> nodesById) {
+    String id = fields.readValue("id", null, TopologyFile::parseName);
+    int shard = readShard(fields);
+    ProcessConfig node =
+        fields.readValue(
+            "node",
+            null,
+            nodeId -> {
+              ProcessConfig found = nodesById.get(nodeId);
+              if (found == null) {
+                throw new IllegalArgumentException("nodes has no node with id '" + nodeId + "'");
+              }
+              return found;
+            });
+    return new ReplicaSpec(id, node.site(), shard, node.id());
+  }
+
+  private static int readShard(FieldReader fields) {
+    return fields.readInteger("shard", null, 0, MAX_SHARD_COUNT - 1);
   }
 
   private static ProcessConfig readProcess(FieldReader fields, boolean isRouter) {
@@ -130,7 +194,6 @@ public final class TopologyFile {
         fields.readValue("host", null, Hosts::parse),
         fields.readInteger("port", null, 1, MAX_PORT),
         fields.readInteger("http_port", 0, 0, MAX_PORT),
-        isRouter ? -1 : fields.readInteger("shard", null, 0, MAX_SHARD_COUNT - 1),
         isRouter ? fields.readInteger("mysql_port", null, 1, MAX_PORT) : 0,
         fields.readInteger("generation", 0, 0, 1_000_000));
   }
@@ -156,17 +219,26 @@ public final class TopologyFile {
     }
   }
 
-  private static String formatProcesses(String name, List<ProcessConfig> processes) {
-    return processes.stream()
-        .map(TopologyFile::formatProcess)
+  private static <T> String formatArray(String name, List<T> elements, Function<T, String> format) {
+    return elements.stream()
+        .map(format)
         .collect(Collectors.joining(",\n    ", "  \"" + name + "\": [\n    ", "\n  ]"));
   }
 
-  private static String formatProcess(ProcessConfig process) {
+  private static String formatReplica(ReplicaSpec replica) {
+    return Json.MAPPER
+        .createObjectNode()
+        .put("id", replica.id())
+        .put("shard", replica.shard())
+        .put("node", replica.nodeId())
+        .toString();
+  }
+
+  private static String formatProcess(ProcessConfig process, @Nullable ReplicaSpec onlyReplica) {
     ObjectNode fields =
         Json.MAPPER.createObjectNode().put("id", process.id()).put("site", process.site());
-    if (!process.isRouter()) {
-      fields.put("shard", process.shard());
+    if (onlyReplica != null) {
+      fields.put("shard", onlyReplica.shard());
     }
     fields
         .put("host", process.host())

@@ -2,25 +2,30 @@ package io.cellgate.server.process;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.node.NodeStatus;
 import io.cellgate.server.admin.ProcessStatus;
 import io.cellgate.server.admin.ServerStatus;
 import io.cellgate.server.config.ProcessConfig;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 
 /** A process's status in the Prometheus text format. */
 final class MetricsPage {
   private static final double NANOS_PER_SECOND = 1e9;
 
-  private final StringBuilder text = new StringBuilder();
-  private final Set<String> declaredNames = new HashSet<>();
+  /** The format requires the samples of one metric to be adjacent. */
+  private final Map<String, StringBuilder> samplesByName = new LinkedHashMap<>();
 
   private MetricsPage() {}
 
-  static HttpPage createPage(ProcessConfig process, ProcessStatus status) {
+  static HttpPage createPage(
+      ProcessConfig process, List<ReplicaSpec> replicas, ProcessStatus status) {
     MetricsPage page = new MetricsPage();
-    String shardLabel = process.isRouter() ? "" : ",shard=\"" + process.shard() + "\"";
+    // A node that is named after its only replica has the shard label on cellgate_info instead.
+    boolean isOwnNode = replicas.size() == 1 && replicas.getFirst().id().equals(process.id());
+    String shardLabel = isOwnNode ? "," + formatShardLabel(replicas.getFirst()) : "";
     page.addSample(
         "cellgate_info{id=\"%s\",site=\"%s\"%s}"
             .formatted(process.id(), process.site(), shardLabel),
@@ -30,9 +35,16 @@ final class MetricsPage {
     page.addSample("cellgate_heap_after_gc_bytes", status.heapAfterGcBytes());
     page.addSample("cellgate_draining", status.draining() ? 1 : 0);
     page.addSample("cellgate_serving", status.server().problem().isEmpty() ? 1 : 0);
-    NodeStatus node = status.server().node();
-    if (node != null) {
-      page.addNodeSamples(node);
+    for (ReplicaSpec replica : replicas) {
+      NodeStatus state = status.server().replicas().get(replica.id());
+      String labels = isOwnNode ? "" : "{" + formatShardLabel(replica) + "}";
+      page.addSample(
+          "cellgate_node_replica_serving",
+          labels,
+          ServerStatus.describeProblem(state).isEmpty() ? 1 : 0);
+      if (state != null) {
+        page.addReplicaSamples(state, labels);
+      }
     }
     ServerStatus.Router router = status.server().router();
     if (router != null) {
@@ -41,24 +53,32 @@ final class MetricsPage {
     }
     status.counters().forEach((name, value) -> page.addSample("cellgate_" + name, value));
     return new HttpPage(
-        200, "text/plain; version=0.0.4; charset=utf-8", page.text.toString().getBytes(UTF_8));
+        200,
+        "text/plain; version=0.0.4; charset=utf-8",
+        String.join("", page.samplesByName.values()).getBytes(UTF_8));
   }
 
-  private void addNodeSamples(NodeStatus node) {
-    addSample("cellgate_node_primary", node.role() == NodeStatus.Role.PRIMARY ? 1 : 0);
-    addSample("cellgate_node_term", node.replication().term());
-    addSample("cellgate_node_committed_index", node.replication().committedIndex());
-    addSample("cellgate_node_applied_index", node.appliedIndex());
-    addSample("cellgate_node_lag_seconds", node.lagNanos() / NANOS_PER_SECOND);
-    addSample("cellgate_node_proof_age_seconds", toSeconds(node.proofAgeNanos()));
-    addSample("cellgate_node_history_bytes", node.historyBytes());
-    addSample("cellgate_node_waiting_reads", node.waitingReadCount());
-    addSample("cellgate_node_open_transactions", node.openTransactionCount());
-    addSample("cellgate_node_locks", node.lockCount());
-    addSample("cellgate_node_frozen_cuts", node.retainedSnapshots().size());
-    addSample("cellgate_node_in_doubt_transactions", node.inDoubt().size());
+  private static String formatShardLabel(ReplicaSpec replica) {
+    return "shard=\"" + replica.shard() + "\"";
+  }
+
+  private void addReplicaSamples(NodeStatus node, String labels) {
+    addSample("cellgate_node_replica_reads_served_total", labels, node.readsServed());
+    addSample("cellgate_node_primary", labels, node.role() == NodeStatus.Role.PRIMARY ? 1 : 0);
+    addSample("cellgate_node_term", labels, node.replication().term());
+    addSample("cellgate_node_committed_index", labels, node.replication().committedIndex());
+    addSample("cellgate_node_applied_index", labels, node.appliedIndex());
+    addSample("cellgate_node_lag_seconds", labels, node.lagNanos() / NANOS_PER_SECOND);
+    addSample("cellgate_node_proof_age_seconds", labels, toSeconds(node.proofAgeNanos()));
+    addSample("cellgate_node_history_bytes", labels, node.historyBytes());
+    addSample("cellgate_node_waiting_reads", labels, node.waitingReadCount());
+    addSample("cellgate_node_open_transactions", labels, node.openTransactionCount());
+    addSample("cellgate_node_locks", labels, node.lockCount());
+    addSample("cellgate_node_frozen_cuts", labels, node.retainedSnapshots().size());
+    addSample("cellgate_node_in_doubt_transactions", labels, node.inDoubt().size());
     addSample(
         "cellgate_node_oldest_in_doubt_seconds",
+        labels,
         toSeconds(
             node.inDoubt().stream()
                 .mapToLong(transaction -> Math.max(0, transaction.ageNanos()))
@@ -74,12 +94,18 @@ final class MetricsPage {
   /** Adds a sample of {@code series}, a metric name with optional labels. */
   private void addSample(String series, Number value) {
     String name = series.replaceFirst("\\{.*", "");
-    if (declaredNames.add(name)) {
-      text.append("# TYPE ")
-          .append(name)
-          .append(name.endsWith("_total") ? " counter\n" : " gauge\n");
-    }
-    text.append(series)
+    addSample(name, series.substring(name.length()), value);
+  }
+
+  private void addSample(String name, String labels, Number value) {
+    samplesByName
+        .computeIfAbsent(
+            name,
+            _ ->
+                new StringBuilder(
+                    "# TYPE " + name + (name.endsWith("_total") ? " counter\n" : " gauge\n")))
+        .append(name)
+        .append(labels)
         .append(' ')
         .append(value.toString().replace("Infinity", "+Inf"))
         .append('\n');

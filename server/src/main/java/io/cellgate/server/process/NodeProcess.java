@@ -181,7 +181,8 @@ public final class NodeProcess {
     // The log now records the creation. From here on, an empty disk is a lost one.
     DurableFiles.deleteTree(creationMarker);
     ProcessController controller =
-        new ProcessController(context, loop, new NodeServer(node, logDisks), Map.of(loop, network));
+        new ProcessController(
+            context, loop, new NodeServer(node, specs, logDisks), Map.of(loop, network));
     Supervisor supervisor = new Supervisor(context, controller);
     supervisor.startListening(loop, network, Map.of());
     while (true) {

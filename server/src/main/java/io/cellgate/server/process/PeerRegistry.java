@@ -1,5 +1,6 @@
 package io.cellgate.server.process;
 
+import io.cellgate.server.admin.ProcessAddress;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.DataDirectory;
 import io.cellgate.server.config.DurableFiles;
@@ -18,7 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 final class PeerRegistry {
   private static final int FORMAT_VERSION = 1;
 
-  private record Replacements(int version, List<Peer> peers) {}
+  private record Replacements(int version, List<ProcessAddress> peers) {}
 
   private final Map<String, Peer> peers = new ConcurrentHashMap<>();
   private final Path file;
@@ -37,22 +38,34 @@ final class PeerRegistry {
     return Collections.unmodifiableMap(peers);
   }
 
-  /** Durably records {@code peer} if it is a later generation, and returns whether it was. */
-  boolean replacePeer(Peer peer) {
-    if (!mergePeer(peer)) {
+  /** Durably records {@code address} if it is a later generation, and returns whether it was. */
+  boolean replacePeer(ProcessAddress address) {
+    if (!mergePeer(address)) {
       return false;
     }
-    List<Peer> replaced = peers.values().stream().filter(known -> known.generation() > 0).toList();
+    List<ProcessAddress> replaced =
+        peers.values().stream()
+            .filter(peer -> peer.generation() > 0)
+            .map(peer -> new ProcessAddress(peer.id(), peer.host(), peer.port(), peer.generation()))
+            .toList();
     DurableFiles.writeFile(file, Json.formatIndented(new Replacements(FORMAT_VERSION, replaced)));
     return true;
   }
 
-  private boolean mergePeer(Peer peer) {
-    Peer known = peers.get(peer.id());
-    if (known == null || known.generation() >= peer.generation()) {
+  private boolean mergePeer(ProcessAddress address) {
+    Peer known = peers.get(address.id());
+    if (known == null || known.generation() >= address.generation()) {
       return false;
     }
-    peers.put(peer.id(), peer);
+    peers.put(
+        known.id(),
+        new Peer(
+            known.id(),
+            known.site(),
+            address.host(),
+            address.port(),
+            known.shards(),
+            address.generation()));
     return true;
   }
 }

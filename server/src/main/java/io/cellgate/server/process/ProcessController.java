@@ -4,19 +4,19 @@ import io.cellgate.node.Replica;
 import io.cellgate.server.CommandException;
 import io.cellgate.server.admin.AdminReply;
 import io.cellgate.server.admin.AdminRequest;
+import io.cellgate.server.admin.ProcessAddress;
 import io.cellgate.server.admin.ProcessStatus;
-import io.cellgate.server.admin.ServerStatus;
 import io.cellgate.server.config.DurableFiles;
 import io.cellgate.server.config.Faults;
 import io.cellgate.server.config.Placement;
 import io.cellgate.transport.netty.Credentials;
 import io.cellgate.transport.netty.NettyEventLoop;
 import io.cellgate.transport.netty.NettyNetwork;
-import io.cellgate.transport.netty.Peer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,11 +64,7 @@ final class ProcessController {
         ResourceUsage.getThreadCount(),
         draining,
         context.counters().getValues(),
-        getServerStatus());
-  }
-
-  ServerStatus getServerStatus() {
-    return loop.callAndWait(server::getStatus);
+        server.readStatus(loop));
   }
 
   AdminReply executeRequest(String peerId, AdminRequest request) {
@@ -82,12 +78,13 @@ final class ProcessController {
       case AdminRequest.GetStatus _ -> {}
       case AdminRequest.SetFaults(Faults faults) -> applyFaults(faults);
       case AdminRequest.SetDraining(boolean newDraining) -> setDraining(newDraining);
-      case AdminRequest.SetAddress(Peer peer) -> replacePeer(peer);
-      case AdminRequest.TransferPrimary(int replicaIndex) -> {
+      case AdminRequest.SetAddress(ProcessAddress address) -> replacePeer(address);
+      case AdminRequest.TransferPrimary(int shard, int replicaIndex) -> {
         Objects.checkIndex(replicaIndex, Placement.REPLICA_COUNT);
-        executeOnNode(node -> node.transferPrimary(replicaIndex));
+        executeOnReplicas(Set.of(shard), replica -> replica.transferPrimary(replicaIndex));
       }
-      case AdminRequest.AcceptDataLoss _ -> executeOnNode(Replica::acceptDataLoss);
+      case AdminRequest.AcceptDataLoss(Set<Integer> shards) ->
+          executeOnReplicas(shards, Replica::acceptDataLoss);
     }
     return new AdminReply(getStatus(), "");
   }
@@ -110,7 +107,7 @@ final class ProcessController {
     faultsInFile = Faults.read(context.config());
     context.credentials().links().setPartitionedSites(faults.partitionedSites());
     long lagNanos = faults.lagNanosById().getOrDefault(context.process().id(), 0L);
-    loop.execute(() -> server.setLag(lagNanos));
+    loop.execute(() -> server.setLag(lagNanos, faults.lagNanosById()));
     if (server instanceof NodeServer node) {
       long syncDelayNanos = faults.syncDelayNanosById().getOrDefault(context.process().id(), 0L);
       node.logDisks().forEach(disk -> disk.setSyncDelay(syncDelayNanos));
@@ -127,20 +124,20 @@ final class ProcessController {
     loop.execute(() -> server.setDraining(newDraining));
   }
 
-  private void replacePeer(Peer peer) {
-    if (peer.id().equals(context.process().id())) {
+  private void replacePeer(ProcessAddress address) {
+    if (address.id().equals(context.process().id())) {
       throw new CommandException("a running process cannot be replaced");
     }
-    if (context.addresses().replacePeer(peer)) {
+    if (context.addresses().replacePeer(address)) {
       networks.forEach(
           (networkLoop, network) -> networkLoop.execute(network::closeOutdatedConnections));
     }
   }
 
-  private void executeOnNode(Consumer<Replica> action) {
+  private void executeOnReplicas(Set<Integer> shards, Consumer<Replica> action) {
     if (!(server instanceof NodeServer node)) {
       throw new CommandException("this request is for nodes only");
     }
-    loop.execute(() -> node.node().getReplicas().values().forEach(action));
+    loop.execute(() -> node.findReplicas(shards).forEach(action));
   }
 }

@@ -3,12 +3,14 @@ package io.cellgate.server.process;
 import io.cellgate.router.routing.ClusterMonitor;
 import io.cellgate.router.routing.RouterStatus;
 import io.cellgate.server.admin.ServerStatus;
+import io.cellgate.transport.netty.NettyEventLoop;
+import java.util.Map;
 
 /** A {@link ClusterMonitor} under admin control. */
 record RouterServer(ClusterMonitor monitor) implements Server {
   @Override
-  public ServerStatus getStatus() {
-    RouterStatus status = monitor.getStatus();
+  public ServerStatus readStatus(NettyEventLoop loop) {
+    RouterStatus status = loop.callAndWait(monitor::getStatus);
     boolean hasCut = status.siteCut() > 0;
     int unavailableCount =
         (int)
@@ -19,7 +21,7 @@ record RouterServer(ClusterMonitor monitor) implements Server {
     boolean canServe = hasCut && status.shards().stream().anyMatch(RouterServer::isReadable);
     return new ServerStatus(
         canServe ? "" : "it reaches no readable replica",
-        null,
+        Map.of(),
         new ServerStatus.Router(
             status.siteCut(),
             hasCut ? Math.max(0, status.siteCutAgeNanos()) : -1,
@@ -28,8 +30,8 @@ record RouterServer(ClusterMonitor monitor) implements Server {
   }
 
   @Override
-  public void setLag(long delayNanos) {
-    monitor.setResolveDelay(delayNanos);
+  public void setLag(long processLagNanos, Map<String, Long> replicaLagNanosById) {
+    monitor.setResolveDelay(processLagNanos);
   }
 
   /** A drained router only fails its readiness check, so that load balancers move its clients. */

@@ -1,5 +1,6 @@
 package io.cellgate.server.process;
 
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.server.admin.ProcessStatus;
 import io.cellgate.server.config.Hosts;
 import io.cellgate.server.config.ProcessConfig;
@@ -11,6 +12,7 @@ import io.netty.handler.codec.http.HttpHeaders;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -54,9 +56,13 @@ final class Supervisor {
             connection -> new AdminConnectionHandler(connection, loop, worker, controller)));
     ProcessConfig process = context.process();
     if (process.httpPort() > 0) {
+      List<ReplicaSpec> replicas =
+          process.isRouter()
+              ? List.of()
+              : context.config().getTopology().getHostedReplicas(process.id());
       Map<String, Function<HttpHeaders, HttpPage>> pages = new HashMap<>(extraPages);
-      pages.put("/metrics", _ -> MetricsPage.createPage(process, controller.getStatus()));
-      pages.put("/health", _ -> checkHealth());
+      pages.put("/metrics", _ -> MetricsPage.createPage(process, replicas, controller.getStatus()));
+      pages.put("/health", _ -> checkHealth(loop));
       pages.put("/ready", _ -> checkReadiness());
       new HttpEndpoint(pages, context.loadClientFacingTls())
           .bind(loop, context.config().getListenAddress(process, process.httpPort()));
@@ -80,9 +86,8 @@ final class Supervisor {
   }
 
   /** An answer shows that the event loop runs. */
-  private HttpPage checkHealth() {
-    controller.getServerStatus();
-    return HttpPage.createText(200, "ok");
+  private static HttpPage checkHealth(NettyEventLoop loop) {
+    return loop.callAndWait(() -> HttpPage.createText(200, "ok"));
   }
 
   private HttpPage checkReadiness() {

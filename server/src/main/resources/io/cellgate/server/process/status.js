@@ -9,6 +9,7 @@ const REFUSAL_COUNTER_PATTERN = /^sql_errors_total\{code="900[123]"|^sql_refused
 const STATE_LETTERS = {primary: "P", replica: "", lagging: "L", recovering: "R", drained: "D", down: "×"};
 
 let status = null;
+let nodesById = new Map();
 let selectedShard = null;
 
 const getElement = (id) => document.getElementById(id);
@@ -28,11 +29,14 @@ function fillTable(id, headings, rows) {
   getElement(id).replaceChildren(createRow("th", headings), ...rows.map((row) => createRow("td", row)));
 }
 
-function getState(node) {
-  if (node.role !== "replica") return node.role;
-  if (node.lag_millis > LAG_THRESHOLD_MILLIS) return "lagging";
-  return node.process.draining ? "drained" : "replica";
+function getState(replica) {
+  if (replica.role !== "replica") return replica.role;
+  if (replica.lag_millis > LAG_THRESHOLD_MILLIS) return "lagging";
+  return replica.draining ? "drained" : "replica";
 }
+
+const getProcessState = (entry) => (!entry.process ? "down" : entry.process.draining ? "drained" : "up");
+const findDetails = (replica) => nodesById.get(replica.node).process?.server.replicas[replica.id];
 
 function sumCounters(entry, namePattern) {
   const counters = Object.entries(entry.process?.counters ?? {});
@@ -40,36 +44,36 @@ function sumCounters(entry, namePattern) {
 }
 
 const countRefusals = (router) => sumCounters(router, REFUSAL_COUNTER_PATTERN);
-const hasPrimary = (copies) => copies.some((node) => node.role === "primary");
+const hasPrimary = (replicas) => replicas.some((replica) => replica.role === "primary");
 
 function renderSummary(shards) {
   const servingCount = shards.filter(hasPrimary).length;
   const upCount = status.nodes.filter((node) => node.process).length;
   const maxLagMillis = Math.max(0, ...status.nodes.map((node) => node.lag_millis ?? 0));
-  const primaries = status.nodes.filter((node) => node.role === "primary");
+  const primaries = status.replicas.filter((replica) => replica.role === "primary");
   const items = [
     ["Shards with a primary", `${servingCount} / ${shards.length}`, servingCount < shards.length],
     ["Nodes up", `${formatCount(upCount)} / ${formatCount(status.nodes.length)}`, upCount < status.nodes.length],
     ["Highest lag", formatMillis(maxLagMillis), maxLagMillis > LAG_THRESHOLD_MILLIS],
-    ["In-doubt PREPAREs", formatCount(sumValues(primaries.map((node) => node.in_doubt_count))), false],
+    ["In-doubt PREPAREs", formatCount(sumValues(primaries.map((replica) => replica.in_doubt_count))), false],
     ["Refusals since start", formatCount(sumValues(status.routers.map(countRefusals))), false],
-    ["Exports and long snapshots", formatCount(groupFrozenCuts().length), false],
+    ["Exports and long snapshots", formatCount(groupRetainedSnapshots().length), false],
   ];
   getElement("summary").replaceChildren(...items.map(([name, value, isBad]) =>
     createElement("div", {}, createElement("dt", {}, name), createElement("dd", {className: isBad ? "bad" : ""}, value))));
 }
 
-function createCopyMarker(node) {
-  const state = getState(node);
-  const title = `${node.id}: ${state}, lag ${formatMillis(node.lag_millis)}`;
-  return createElement("i", {className: `copy ${state}`, title}, STATE_LETTERS[state]);
+function createReplicaMarker(replica) {
+  const state = getState(replica);
+  const title = `${replica.id}: ${state}, lag ${formatMillis(replica.lag_millis)}`;
+  return createElement("i", {className: `marker ${state}`, title}, STATE_LETTERS[state]);
 }
 
-function createShardButton(copies) {
-  const shard = copies[0].shard;
+function createShardButton(replicas) {
+  const shard = replicas[0].shard;
   return createElement("button", {
     id: `shard-${shard}`,
-    className: hasPrimary(copies) ? "" : "bad",
+    className: hasPrimary(replicas) ? "" : "bad",
     ariaPressed: String(shard === selectedShard),
     onclick: () => {
       selectedShard = shard;
@@ -88,9 +92,9 @@ function renderGrid(shards) {
   for (let firstShard = 0; firstShard < shards.length; firstShard += bandSize) {
     const band = shards.slice(firstShard, firstShard + bandSize);
     const heading = createElement("tr", {}, createElement("th", {}),
-      ...band.map((copies) => createElement("th", {scope: "col"}, createShardButton(copies))));
+      ...band.map((replicas) => createElement("th", {scope: "col"}, createShardButton(replicas))));
     const rows = sites.map((site) => createElement("tr", {}, createElement("th", {scope: "row"}, site),
-      ...band.map((copies) => createElement("td", {}, ...copies.filter((node) => node.site === site).map(createCopyMarker)))));
+      ...band.map((replicas) => createElement("td", {}, ...replicas.filter((replica) => replica.site === site).map(createReplicaMarker)))));
     bands.push(createElement("table", {}, heading, ...rows));
   }
   const focusedId = document.activeElement.id;
@@ -102,59 +106,73 @@ function renderShard(shards) {
   getElement("shard").hidden = selectedShard === null;
   if (selectedShard === null) return;
   getElement("shard-title").textContent = `Shard ${selectedShard}`;
-  fillTable("copies", ["Node", "Host", "State", "Term", "Applied index", "Lag", "In doubt", "Reads", "Problem"],
-    shards[selectedShard].map((node) => {
-      const state = node.process?.server.node;
-      return [node.id, node.host, getState(node), formatCount(state?.replication.term), formatCount(state?.applied_index),
-        formatMillis(node.lag_millis), node.in_doubt_count, formatCount(node.reads_served), node.problem];
+  fillTable("replicas", ["Replica", "Node", "Host", "State", "Term", "Applied index", "Lag", "In doubt", "Reads", "Problem"],
+    shards[selectedShard].map((replica) => {
+      const details = findDetails(replica);
+      return [replica.id, replica.node, nodesById.get(replica.node).host, getState(replica),
+        formatCount(details?.replication.term), formatCount(details?.applied_index), formatMillis(replica.lag_millis),
+        replica.in_doubt_count, formatCount(replica.reads_served), replica.problem];
     }));
 }
 
+// With a node per replica, the grid already shows every node.
+function renderNodes() {
+  const hasSharedNodes = status.nodes.length < status.replicas.length;
+  getElement("nodes-section").hidden = !hasSharedNodes;
+  if (!hasSharedNodes) return;
+  fillTable("nodes", ["Node", "Site", "Host", "State", "Replicas", "Primaries", "Highest lag", "Reads"],
+    status.nodes.map((node) => [node.id, node.site, node.host, getProcessState(node), formatCount(node.replica_count),
+      formatCount(node.primary_count), formatMillis(node.lag_millis), formatCount(node.reads_served)]));
+}
+
 function renderRouters() {
-  const getRouterState = (router) => (!router.process ? "down" : router.process.draining ? "drained" : "up");
   fillTable("routers", ["Router", "Site", "MySQL address", "State", "Cut age", "Refusals", "Problem"],
-    status.routers.map((router) => [router.id, router.site, `${router.host}:${router.port}`, getRouterState(router),
+    status.routers.map((router) => [router.id, router.site, `${router.host}:${router.port}`, getProcessState(router),
       formatMillis(router.cut_age_millis), formatCount(countRefusals(router)), router.problem]));
 }
 
-// Returns, for each frozen cut, its state on every copy that holds it.
-function groupFrozenCuts() {
-  const copies = status.nodes.flatMap((node) =>
-    (node.process?.server.node.frozen_cuts ?? []).map((cut) => ({...cut, node})));
-  return [...Map.groupBy(copies, (copy) => `${copy.id} ${copy.owner}`).values()];
+// Returns, for each retained snapshot, its state on every replica that holds it.
+function groupRetainedSnapshots() {
+  const holders = status.replicas.flatMap((replica) => {
+    const details = findDetails(replica);
+    return (details?.frozen_cuts ?? []).map((cut) => ({...cut, shard: replica.shard, ageNanos: details.closed_position - cut.position}));
+  });
+  return [...Map.groupBy(holders, (holder) => `${holder.id} ${holder.owner}`).values()];
 }
 
 function renderExports(shards) {
-  const cuts = groupFrozenCuts();
+  const cuts = groupRetainedSnapshots();
   const formatSeconds = (nanos) => `${formatCount(Math.round(nanos / 1e9))} s`;
   getElement("exports-section").hidden = cuts.length === 0;
-  fillTable("exports", ["Owner", "Age", "Shards held", "Copies", "Lease left", "Most retained on a copy"], cuts.map((copies) => [
-    copies[0].owner,
-    formatSeconds(copies[0].node.process.server.node.closed_position - copies[0].position),
-    `${new Set(copies.map((copy) => copy.node.shard)).size} / ${shards.length}`,
-    formatCount(copies.length),
-    formatSeconds(Math.min(...copies.map((copy) => copy.remaining_lease_nanos))),
-    `${formatCount(Math.round(Math.max(...copies.map((copy) => copy.retained_bytes)) / 1e6))} MB`,
+  fillTable("exports", ["Owner", "Age", "Shards held", "Replicas", "Lease left", "Most retained on a replica"], cuts.map((holders) => [
+    holders[0].owner,
+    formatSeconds(holders[0].ageNanos),
+    `${new Set(holders.map((holder) => holder.shard)).size} / ${shards.length}`,
+    formatCount(holders.length),
+    formatSeconds(Math.min(...holders.map((holder) => holder.remaining_lease_nanos))),
+    `${formatCount(Math.round(Math.max(...holders.map((holder) => holder.retained_bytes)) / 1e6))} MB`,
   ]));
 }
 
-// A lost site has hundreds of nodes with the same problem, which share one row.
+// A lost site has hundreds of replicas with the same problem, which share one row.
 function renderProblems() {
-  const nodes = status.nodes.filter((node) => node.problem || getState(node) === "lagging");
-  const getProblem = (node) => node.problem || `lag over ${formatMillis(LAG_THRESHOLD_MILLIS)}`;
-  const groups = [...Map.groupBy(nodes, (node) => `${node.site} ${getProblem(node)}`).values()];
+  const replicas = status.replicas.filter((replica) => replica.problem || getState(replica) === "lagging");
+  const getProblem = (replica) => replica.problem || `lag over ${formatMillis(LAG_THRESHOLD_MILLIS)}`;
+  const groups = [...Map.groupBy(replicas, (replica) => `${replica.site} ${getProblem(replica)}`).values()];
   getElement("problems-section").hidden = groups.length === 0;
-  fillTable("problems", ["Site", "Nodes", "Problem"], groups.slice(0, MAX_PROBLEM_ROWS).map(([first, ...others]) =>
+  fillTable("problems", ["Site", "Replicas", "Problem"], groups.slice(0, MAX_PROBLEM_ROWS).map(([first, ...others]) =>
     [first.site, others.length === 0 ? first.id : `${first.id} and ${others.length} more`, getProblem(first)]));
 }
 
 function renderStatus() {
   if (status === null) return;
-  const shards = [...Map.groupBy(status.nodes, (node) => node.shard).values()];
+  nodesById = new Map(status.nodes.map((node) => [node.id, node]));
+  const shards = [...Map.groupBy(status.replicas, (replica) => replica.shard).values()];
   getElement("cluster-id").textContent = `cluster ${status.cluster_id}`;
   renderSummary(shards);
   renderGrid(shards);
   renderShard(shards);
+  renderNodes();
   renderRouters();
   renderExports(shards);
   renderProblems();

@@ -20,7 +20,9 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
@@ -142,10 +144,14 @@ class MutualTlsTest {
 
   private Secrets issueCertificates(String name) {
     ClusterConfig config = TestConfigs.createConfig(directory.resolve(name), 1);
-    config = config.withProcess(config.getRouters().getFirst().createReplacement(HOST, 1, 0));
-    config = config.withProcess(config.getNodes().getFirst().createReplacement(LONG_HOST, 1, 0));
     config =
-        config.withProcess(config.getNodes().getLast().createReplacement(LONG_HOST + "2", 1, 0));
+        config.withProcesses(List.of(config.getRouters().getFirst().createReplacement(HOST, 1, 0)));
+    config =
+        config.withProcesses(
+            List.of(config.getNodes().getFirst().createReplacement(LONG_HOST, 1, 0)));
+    config =
+        config.withProcesses(
+            List.of(config.getNodes().getLast().createReplacement(LONG_HOST + "2", 1, 0)));
     new CertificateIssuer(config).issueCertificates(Duration.ofDays(1), false);
     return config.getSecrets();
   }
@@ -172,9 +178,9 @@ class MutualTlsTest {
             id,
             Map.of(
                 SERVER_ID,
-                new Peer(SERVER_ID, "a", HOST, port, 0, 0),
+                new Peer(SERVER_ID, "a", HOST, port, Set.of(0), 0),
                 "client",
-                new Peer("client", "a", LONG_HOST, 1, 0, 0)),
+                new Peer("client", "a", LONG_HOST, 1, Set.of(0), 0)),
             SECRET,
             tls,
             InjectedLinks.createDisabled()));

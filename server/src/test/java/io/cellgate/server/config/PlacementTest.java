@@ -16,51 +16,66 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PlacementTest {
-  private final ClusterConfig config = TestConfigs.createConfig(Path.of("unused"), 24);
+  private static final Path DIRECTORY = Path.of("unused");
 
-  @Test
-  void spreadsReplicasAndPrimariesEvenly() {
-    assertThat(countBy(config.getNodes().stream().map(ProcessConfig::host)).values())
-        .containsOnly(20L);
-    assertThat(countBy(streamShards().map(replicas -> replicas.getFirst().site())).values())
-        .containsOnly(8L);
-    assertThat(
-            countBy(
-                streamShards()
-                    .map(replicas -> config.getProcess(replicas.getFirst().nodeId()).host())))
-        .hasSize(6);
-  }
+  private final ClusterConfig config = TestConfigs.createConfig(DIRECTORY, 24);
 
   @ParameterizedTest
   @ValueSource(ints = {2, 3, 4, 5, 8, 10, 20})
-  void spreadsPrimariesOverAnyHostCount(int hostsPerSite) {
-    ClusterConfig large = TestConfigs.createConfig(Path.of("unused"), 256, hostsPerSite, Map.of());
-    List<List<ReplicaSpec>> shards =
-        IntStream.range(0, 256).mapToObj(large.getTopology()::getReplicas).toList();
+  void spreadsOwnNodesOverAnyHostCount(int hostsPerSite) {
+    ClusterConfig large =
+        TestConfigs.createConfig(
+            DIRECTORY, 256, NodeLayout.NODE_PER_REPLICA, hostsPerSite, Map.of());
     assertThat(
-            countBy(
-                    shards.stream()
-                        .map(replicas -> large.getProcess(replicas.getFirst().nodeId()).host()))
+            countBy(streamShards(large).map(replicas -> getHost(large, replicas.getFirst())))
                 .values())
         .hasSize(3 * hostsPerSite)
         .allSatisfy(count -> assertThat(count).isCloseTo(256L / 3 / hostsPerSite, within(1L)));
     assertThat(countBy(large.getNodes().stream().map(ProcessConfig::host)).values())
         .allSatisfy(count -> assertThat(count).isCloseTo(1280L / 3 / hostsPerSite, within(2L)));
-    assertThat(shards)
-        .allSatisfy(replicas ->
-            assertThat(replicas)
-                .extracting(replica -> large.getProcess(replica.nodeId()).host())
-                .doesNotHaveDuplicates());
+    assertSeparateHosts(large);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 1", "3, 1", "2, 2", "5, 1", "3, 3", "10, 2"})
+  void spreadsDutiesOverSharedNodesThatHaveFewPeers(int hostsPerSite, int nodesPerHost) {
+    ClusterConfig large =
+        TestConfigs.createConfig(
+            DIRECTORY, 256, NodeLayout.createPerHost(nodesPerHost), hostsPerSite, Map.of());
+    int nodeCount = 3 * hostsPerSite * nodesPerHost;
+    assertEven(streamShards(large).map(List::getFirst), nodeCount, 1);
+    assertEven(
+        streamShards(large).flatMap(replicas -> replicas.subList(2, 5).stream()), nodeCount, 1);
+    assertEven(large.getTopology().getReplicas().stream(), nodeCount, 3);
+    assertSeparateHosts(large);
+    for (ProcessConfig node : large.getNodes()) {
+      Stream<String> groupIds =
+          large.getTopology().getHostedReplicas(node.id()).stream()
+              .flatMap(replica -> large.getReplicas(replica.shard()).stream())
+              .map(ReplicaSpec::nodeId);
+      assertThat(groupIds.distinct()).hasSizeLessThanOrEqualTo(nodeCount % 2 == 0 ? 6 : 9);
+    }
+  }
+
+  @Test
+  void givesFewPrimariesANodeEachAndLeavesOutUnusedNodes() {
+    assertThat(
+            streamShards(TestConfigs.createConfig(DIRECTORY, 6))
+                .map(replicas -> replicas.getFirst().nodeId()))
+        .containsExactlyInAnyOrder(
+            "node-a-0", "node-a-1", "node-b-0", "node-b-1", "node-c-0", "node-c-1");
+    assertThat(TestConfigs.createConfig(DIRECTORY, 1).getNodes()).hasSize(5);
   }
 
   @Test
   void putsRoutersOnTheGivenHostsOnly() {
     ClusterConfig dedicated =
         TestConfigs.createConfig(
-            Path.of("unused"), 3, 1, Map.of("a", List.of("r1.example", "r2.example")));
+            DIRECTORY, 3, NodeLayout.DEFAULT, 1, Map.of("a", List.of("r1.example", "r2.example")));
     assertThat(dedicated.getRouters())
         .extracting(ProcessConfig::host)
         .containsExactly("r1.example", "r2.example", "b1.example", "c1.example");
@@ -71,30 +86,57 @@ class PlacementTest {
 
   @Test
   void prefersTwoReplicaSitesAndSplitsPrimariesOfLostSite() {
-    streamShards()
+    streamShards(config)
         .forEach(replicas ->
             assertThat(replicas)
                 .filteredOn(replica -> replica.site().equals(replicas.getLast().site()))
                 .hasSize(1));
+    assertThat(countBy(streamShards(config).map(replicas -> replicas.getFirst().site())).values())
+        .containsOnly(8L);
     assertThat(
             countBy(
-                streamShards()
+                streamShards(config)
                     .filter(replicas -> replicas.getFirst().site().equals("a"))
-                    .map(replicas -> replicas.get(1).site())))
-        .isEqualTo(Map.of("b", 4L, "c", 4L));
+                    .map(replicas -> replicas.get(1).nodeId())))
+        .isEqualTo(Map.of("node-b-0", 2L, "node-b-1", 2L, "node-c-0", 2L, "node-c-1", 2L));
   }
 
   @Test
   void replicaOrderDoesNotDependOnFileOrder() {
-    List<ProcessConfig> shuffled = new ArrayList<>(config.getProcesses());
-    Collections.shuffle(shuffled, new Random(1));
-    ClusterConfig other = new ClusterConfig(config.getFile(), config.getSettings(), shuffled);
-    assertThat(other.getProcesses()).isEqualTo(config.getProcesses());
+    List<ProcessConfig> processes = new ArrayList<>(config.getProcesses());
+    List<ReplicaSpec> replicas = new ArrayList<>(config.getTopology().getReplicas());
+    Collections.shuffle(processes, new Random(1));
+    Collections.shuffle(replicas, new Random(1));
+    ClusterConfig other =
+        new ClusterConfig(
+            config.getFile(), config.getSettings(), new Placement(processes, replicas));
+    assertThat(other.getPlacement()).isEqualTo(config.getPlacement());
     assertThat(other.computePlacementChecksum()).isEqualTo(config.computePlacementChecksum());
   }
 
-  private Stream<List<ReplicaSpec>> streamShards() {
-    return IntStream.range(0, 24).mapToObj(config.getTopology()::getReplicas);
+  private static void assertEven(Stream<ReplicaSpec> replicas, int nodeCount, double tolerance) {
+    List<String> nodeIds = replicas.map(ReplicaSpec::nodeId).toList();
+    assertThat(countBy(nodeIds.stream()).values())
+        .hasSize(nodeCount)
+        .allSatisfy(count ->
+            assertThat((double) count)
+                .isCloseTo((double) nodeIds.size() / nodeCount, within(tolerance + 0.5)));
+  }
+
+  private static void assertSeparateHosts(ClusterConfig config) {
+    assertThat(streamShards(config))
+        .allSatisfy(replicas ->
+            assertThat(replicas)
+                .extracting(replica -> getHost(config, replica))
+                .doesNotHaveDuplicates());
+  }
+
+  private static String getHost(ClusterConfig config, ReplicaSpec replica) {
+    return config.getProcess(replica.nodeId()).host();
+  }
+
+  private static Stream<List<ReplicaSpec>> streamShards(ClusterConfig config) {
+    return IntStream.range(0, config.getTopology().getShardCount()).mapToObj(config::getReplicas);
   }
 
   private static Map<String, Long> countBy(Stream<String> values) {

@@ -13,12 +13,17 @@ public final class TestConfigs {
 
   /** Returns a topology with two hosts in each of sites a, b and c, which no test contacts. */
   public static ClusterConfig createConfig(Path directory, int shardCount) {
-    return createConfig(directory, shardCount, 2, Map.of());
+    return createConfig(directory, shardCount, NodeLayout.DEFAULT);
+  }
+
+  public static ClusterConfig createConfig(Path directory, int shardCount, NodeLayout layout) {
+    return createConfig(directory, shardCount, layout, 2, Map.of());
   }
 
   static ClusterConfig createConfig(
       Path directory,
       int shardCount,
+      NodeLayout layout,
       int hostsPerSite,
       Map<String, List<String>> routerHostsBySite) {
     Map<String, List<String>> hostsBySite = new TreeMap<>();
@@ -29,8 +34,8 @@ public final class TestConfigs {
               .mapToObj(number -> site + number + ".example")
               .toList());
     }
-    Placement.PortSource ports =
-        new Placement.PortSource() {
+    PortSource ports =
+        new PortSource() {
           private int lastPort = 15_999;
 
           @Override
@@ -46,6 +51,7 @@ public final class TestConfigs {
     return new ClusterConfig(
         directory.resolve("topology.json"),
         ClusterSettings.create("data", true, false, Duration.ZERO, 64, 0),
-        Placement.placeProcesses(hostsBySite, routerHostsBySite, shardCount, ports));
+        new PlacementPlanner(hostsBySite, shardCount, layout)
+            .createPlacement(routerHostsBySite, ports));
   }
 }

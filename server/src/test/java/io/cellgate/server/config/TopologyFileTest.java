@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -43,8 +44,28 @@ class TopologyFileTest {
             edited.getBytes(StandardCharsets.UTF_16))) {
       ClusterConfig loaded = TopologyFile.read(Files.write(config.getFile(), bytes));
       assertThat(loaded.getSettings()).isEqualTo(config.getSettings());
-      assertThat(loaded.getProcesses()).isEqualTo(config.getProcesses());
+      assertThat(loaded.getPlacement()).isEqualTo(config.getPlacement());
     }
+  }
+
+  @Test
+  void keepsVersionAndChecksumOfFilesWithANodePerReplica() throws IOException {
+    TopologyFile.write(TestConfigs.createConfig(directory, 2, NodeLayout.NODE_PER_REPLICA));
+    assertThat(Files.readString(config.getFile()))
+        .contains("\"version\": 1")
+        .doesNotContain("replicas");
+    // The value that earlier releases stored in identity.json for two shards in sites a, b and c.
+    assertThat(TopologyFile.read(config.getFile()).computePlacementChecksum())
+        .isEqualTo(4_055_679_301L);
+  }
+
+  @Test
+  void refusesTwoReplicasOfAShardOnOneOfSeveralHosts() {
+    ClusterConfig large = TestConfigs.createConfig(directory, 12, NodeLayout.DEFAULT, 4, Map.of());
+    assertThatThrownBy(() ->
+            large.withProcesses(
+                List.of(large.getNode("node-a-1").createReplacement("a1.example", 1, 0))))
+        .hasMessageContaining("are both on host a1.example");
   }
 
   @ParameterizedTest
@@ -53,7 +74,8 @@ class TopologyFileTest {
       quoteCharacter = '`',
       textBlock =
           """
-          "version": 1          | "version": 2        | version is invalid: '2' is not an integer from 1 to 1
+          "version": 2          | "version": 3        | version is invalid: '3' is not an integer from 1 to 2
+          "version": 2          | "version": 1        | nodes[0].shard is missing
           "tls": true           | "tls": "maybe"      | tls is invalid: 'maybe' is not true or false
           "tls": true           | "tsl": true         | tsl is not a known field
           "tls": true           | "tls": true true    | invalid JSON at line 8
@@ -66,9 +88,14 @@ class TopologyFileTest {
           "host":"a1.example"   | "host":"b1.example" | host b1.example is in both site
           "id":"router-a-0"     | "id":"../a"         | routers[0].id is invalid
           "id":"router-a-0"     | "id":"router-a-1"   | id 'router-a-1' is reserved or used twice
-          "shard":0             | "shard":1           | nodes has 4 replicas of shard 0
-          "site":"c","shard":0,"host":"c1 | "site":"a","shard":0,"host":"a3 | 5 replicas of shard 0, by site {a=3, b=2}
-          "site":"c","shard":0,"host":"c1 | "site":"d","shard":0,"host":"d1 | exactly 3 sites
+          "shard":0             | "shard":1           | has 4 replicas of shard 0
+          "node":"node-a-0"     | "node":"router-a-0" | replicas[0].node is invalid: nodes has no node with id 'router-a-0'
+          "node":"node-a-0"     | "node":"node-a-1"   | of shard 0 are both on node node-a-1
+          "node":"node-a-0"     | "node":"node-b-0"   | 5 replicas of shard 0, by site {a=1, b=3, c=1}
+          "id":"shard-0-a-0"    | "id":"node-a-0"     | id 'node-a-0' is reserved or used twice
+          "id":"shard-0-a-0"    | "id":"Shard-1-b-0"  | is reserved or used twice
+          "nodes": [            | "nodes": [{"id":"idle","site":"a","host":"a3","port":1}, | no replica on node 'idle'
+          "site":"c","host":"c1 | "site":"d","host":"d1 | exactly 3 sites
           """)
   void errorNamesTheField(String original, String replacement, String expectedMessage)
       throws IOException {

@@ -1,8 +1,10 @@
 package io.cellgate.transport.netty;
 
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,21 +31,26 @@ public record Credentials(
   }
 
   /**
-   * Returns the generations on which this process and {@code peerId} must agree: their own and,
-   * between replicas of a shard, those of all its replicas. A replaced node that is still alive can
-   * then be in no quorum with any replica that knows its replacement.
+   * Returns the generations on which this process and {@code peerId} must agree: their own, and
+   * those of all nodes of each shard that both host. A replaced node that is still alive can then
+   * be in no quorum with any replica that knows its replacement.
    */
   String describeGenerations(String peerId) {
-    Peer local = findPeer(localId);
-    Peer remote = findPeer(peerId);
-    Stream<Peer> relevant =
-        local != null && remote != null && local.shard() >= 0 && local.shard() == remote.shard()
-            ? peers.values().stream().filter(peer -> peer.shard() == local.shard())
-            : Stream.concat(Stream.ofNullable(local), Stream.ofNullable(remote));
-    return relevant
+    Set<Integer> commonShards = new HashSet<>(getShards(localId));
+    commonShards.retainAll(getShards(peerId));
+    return peers.values().stream()
         .filter(peer -> peer.generation() > 0)
+        .filter(peer ->
+            peer.id().equals(localId)
+                || peer.id().equals(peerId)
+                || !Collections.disjoint(peer.shards(), commonShards))
         .map(peer -> peer.id() + "=" + peer.generation())
         .sorted()
         .collect(Collectors.joining(","));
+  }
+
+  private Set<Integer> getShards(String id) {
+    Peer peer = findPeer(id);
+    return peer == null ? Set.of() : peer.shards();
   }
 }

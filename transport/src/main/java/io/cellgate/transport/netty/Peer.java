@@ -1,9 +1,12 @@
 package io.cellgate.transport.netty;
 
+import java.util.Set;
+
 /**
  * The site and address of a node or router.
  *
- * @param shard -1 for a router
+ * @param shards those of which it hosts a replica
  * @param generation how often this process has been replaced by one at another address
  */
-public record Peer(String id, String site, String host, int port, int shard, int generation) {}
+public record Peer(
+    String id, String site, String host, int port, Set<Integer> shards, int generation) {}

@@ -54,9 +54,9 @@ class NettyNetworkTest {
               connection.send(writer -> writer.writeString(text));
             }));
     int port = server.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
-    peers.put("server", new Peer("server", "a", "127.0.0.1", port, 7, 0));
-    peers.put("local", new Peer("local", "a", "127.0.0.1", 0, -1, 1));
-    peers.put("remote", new Peer("remote", "b", "127.0.0.1", 0, -1, 0));
+    peers.put("server", new Peer("server", "a", "127.0.0.1", port, Set.of(7, 8), 0));
+    peers.put("local", new Peer("local", "a", "127.0.0.1", 0, Set.of(), 1));
+    peers.put("remote", new Peer("remote", "b", "127.0.0.1", 0, Set.of(), 0));
   }
 
   @AfterEach
@@ -133,7 +133,7 @@ class NettyNetworkTest {
   @Test
   void refusesReplacedProcess() throws Exception {
     Map<String, Peer> stalePeers = new HashMap<>(peers);
-    stalePeers.put("local", new Peer("local", "a", "127.0.0.1", 0, -1, 0));
+    stalePeers.put("local", new Peer("local", "a", "127.0.0.1", 0, Set.of(), 0));
     assertRefused(
         new NettyNetwork(loop, new Credentials(1, "local", stalePeers, SECRET, null, links)),
         "disagree on a replaced node");
@@ -141,10 +141,10 @@ class NettyNetworkTest {
 
   @Test
   void refusesReplicaThatMissedReplacementInItsShard() throws Exception {
-    peers.put("copy", new Peer("copy", "a", "127.0.0.1", 0, 7, 0));
-    peers.put("replaced", new Peer("replaced", "a", "127.0.0.1", 0, 7, 0));
+    peers.put("copy", new Peer("copy", "a", "127.0.0.1", 0, Set.of(7), 0));
+    peers.put("replaced", new Peer("replaced", "a", "127.0.0.1", 0, Set.of(7), 0));
     Map<String, Peer> stalePeers = Map.copyOf(peers);
-    peers.put("replaced", new Peer("replaced", "a", "127.0.0.2", 0, 7, 1));
+    peers.put("replaced", new Peer("replaced", "a", "127.0.0.2", 0, Set.of(7), 1));
     assertRefused(
         new NettyNetwork(loop, new Credentials(1, "copy", stalePeers, SECRET, null, links)),
         "disagree on a replaced node");

@@ -2,6 +2,7 @@ package io.cellgate.cli.bench.scenario;
 
 import static java.util.Objects.requireNonNull;
 
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.node.NodeStatus;
 import io.cellgate.server.admin.ClusterAdmin;
 import io.cellgate.server.admin.ProcessStatus;
@@ -14,11 +15,12 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
-/** Samples the processes that have no injected fault. */
+/** Samples the processes and replicas that have no injected fault. */
 final class HealthSampler {
   static final Duration INTERVAL = Duration.ofMillis(500);
 
@@ -30,7 +32,7 @@ final class HealthSampler {
   private final long[] termByShard;
   private Map<Long, Long> cpuNanosByPid = Map.of();
   private double lastSecond;
-  private volatile List<String> faultedIds = List.of();
+  private volatile Set<String> faultedIds = Set.of();
 
   HealthSampler(ClusterConfig config, ClusterAdmin admin) {
     this.config = config;
@@ -38,8 +40,8 @@ final class HealthSampler {
     this.termByShard = new long[config.getTopology().getShardCount()];
   }
 
-  void setFaultedIds(List<String> ids) {
-    faultedIds = ids;
+  void setFaultedIds(Collection<String> ids) {
+    faultedIds = Set.copyOf(ids);
   }
 
   /** Samples from the start of the warmup, which also warms the status code up, to the end. */
@@ -61,26 +63,26 @@ final class HealthSampler {
     List<String> ids =
         config.getProcessIds().stream().filter(id -> !faultedIds.contains(id)).toList();
     Map<String, ProcessStatus> processes = admin.getProcessStatuses(ids);
-    List<NodeStatus> nodes = new ArrayList<>();
-    List<ProcessStatus> routers = new ArrayList<>();
-    processes.forEach((id, process) -> {
-      NodeStatus node = process.server().node();
-      if (node == null) {
-        routers.add(process);
-      } else {
-        nodes.add(node);
-        int shard = config.getNode(id).shard();
-        termByShard[shard] = Math.max(termByShard[shard], node.replication().term());
+    List<ProcessStatus> routers =
+        processes.values().stream().filter(process -> process.server().router() != null).toList();
+    List<NodeStatus> replicas = new ArrayList<>();
+    for (ReplicaSpec spec : config.getTopology().getReplicas()) {
+      ProcessStatus node = processes.get(spec.nodeId());
+      NodeStatus replica = node == null ? null : node.server().replicas().get(spec.id());
+      if (replica != null && !faultedIds.contains(spec.id())) {
+        replicas.add(replica);
+        termByShard[spec.shard()] =
+            Math.max(termByShard[spec.shard()], replica.replication().term());
       }
-    });
+    }
     return new HealthSample(
         second,
-        findMaxMillis(nodes, NodeStatus::lagNanos),
+        findMaxMillis(replicas, NodeStatus::lagNanos),
         findMaxMillis(routers, router -> requireNonNull(router.server().router()).cutAgeNanos()),
         findMaxMillis(
-            nodes.stream().flatMap(node -> node.inDoubt().stream()).toList(),
+            replicas.stream().flatMap(replica -> replica.inDoubt().stream()).toList(),
             NodeStatus.InDoubt::ageNanos),
-        nodes.stream().mapToLong(NodeStatus::waitingReadCount).sum(),
+        replicas.stream().mapToLong(NodeStatus::waitingReadCount).sum(),
         Arrays.stream(termByShard).sum(),
         findMax(routers, ProcessStatus::threadCount),
         findMax(routers, ProcessStatus::residentBytes) >> MEBIBYTE_SHIFT,

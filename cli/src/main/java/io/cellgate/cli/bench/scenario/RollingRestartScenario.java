@@ -1,7 +1,7 @@
 package io.cellgate.cli.bench.scenario;
 
-import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.server.admin.AdminRequest;
+import io.cellgate.server.config.ProcessConfig;
 import io.cellgate.workload.bench.RunControl;
 import io.cellgate.workload.report.Verdict;
 import java.util.List;
@@ -17,7 +17,7 @@ final class RollingRestartScenario implements FaultScenario {
 
   @Override
   public void injectFault(RunControl control) throws InterruptedException {
-    List<ReplicaSpec> nodes = context.config().getTopology().getReplicas();
+    List<ProcessConfig> nodes = context.config().getNodes();
     int periodSeconds = context.options().faultEndSecond() - ScenarioOptions.FAULT_START_SECOND;
     for (int index = 0; index < nodes.size(); index++) {
       control.sleepUntilSecond(
@@ -46,10 +46,7 @@ final class RollingRestartScenario implements FaultScenario {
   public List<Verdict> computeVerdicts(Window run) {
     return List.of(
         Verdict.requireAtLeast(
-            "nodes restarted under load",
-            restartCount,
-            context.config().getTopology().getReplicas().size(),
-            ""),
+            "nodes restarted under load", restartCount, context.config().getNodes().size(), ""),
         run.selectReads().requireNoErrors("reads"),
         run.selectWrites().requireNoErrors("writes"));
   }

@@ -14,6 +14,7 @@ import io.cellgate.workload.client.Target;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 
 /** A scenario's parameters and its access to a local cluster. */
@@ -48,14 +49,18 @@ record ScenarioContext(
         .orElseThrow();
   }
 
-  /** Creates point reads of every shard but {@link #FAULTED_SHARD}. */
-  List<RequestStream> createOtherShardReads(StreamFactory streams) {
-    if (getShardCount() < 2) {
-      throw new CommandException("scenario " + options.kind() + " needs at least 2 shards");
+  /** Creates point reads of every shard but {@code faultedShards}. */
+  List<RequestStream> createOtherShardReads(StreamFactory streams, Set<Integer> faultedShards) {
+    if (faultedShards.size() == getShardCount()) {
+      throw new CommandException(
+          "scenario "
+              + options.kind()
+              + " needs more shards, because its fault affects all "
+              + getShardCount());
     }
     return streams.createFilteredReads(
         Math.min(OTHER_SHARD_READ_RATE, benchmark.readRate() / 4),
-        key -> getShard(key) != FAULTED_SHARD);
+        key -> !faultedShards.contains(getShard(key)));
   }
 
   /** Opens a connection to the routers outside the faulted site. */

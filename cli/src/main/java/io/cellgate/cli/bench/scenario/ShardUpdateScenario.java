@@ -11,6 +11,7 @@ import io.cellgate.workload.report.Verdict;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /** Large UPDATEs of one shard, beside reads of the others that share its nodes. */
 final class ShardUpdateScenario implements FaultScenario {
@@ -31,7 +32,7 @@ final class ShardUpdateScenario implements FaultScenario {
 
   @Override
   public List<RequestStream> createStreams(StreamFactory streams) {
-    return context.createOtherShardReads(streams);
+    return context.createOtherShardReads(streams, Set.of(FAULTED_SHARD));
   }
 
   @Override

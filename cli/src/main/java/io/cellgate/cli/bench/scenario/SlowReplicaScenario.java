@@ -14,10 +14,13 @@ import io.cellgate.workload.report.HealthSample;
 import io.cellgate.workload.report.RequestClass;
 import io.cellgate.workload.report.Verdict;
 import java.time.Duration;
-import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
-/** One replica in the faulted site falls behind. */
+/** One replica in the faulted site falls behind. A pause or a slow disk affects its whole node. */
 final class SlowReplicaScenario implements FaultScenario {
   private static final Duration APPLY_DELAY = Duration.ofSeconds(20);
   private static final Duration SYNC_DELAY = Duration.ofSeconds(1);
@@ -34,47 +37,68 @@ final class SlowReplicaScenario implements FaultScenario {
 
   private final ScenarioContext context;
   private final Fault fault;
-  private boolean isOnlyLocalReplica;
+  private final ClusterStatus.Replica target;
+
+  /** The shards whose reads leave the site, because the fault hits their only follower there. */
+  private final Set<Integer> detourShards;
+
   private double detectionMillis = Double.POSITIVE_INFINITY;
 
   SlowReplicaScenario(ScenarioContext context, Fault fault) {
     this.context = context;
     this.fault = fault;
+    ClusterStatus status = context.admin().getStatus();
+    List<ClusterStatus.Replica> followers = getLocalFollowers(status, FAULTED_SHARD);
+    if (followers.isEmpty()) {
+      throw new CommandException(
+          "shard " + FAULTED_SHARD + " has no follower in site " + context.options().site());
+    }
+    // The one that routers prefer for reads.
+    this.target = followers.getLast();
+    this.detourShards =
+        IntStream.range(0, context.getShardCount())
+            .filter(shard -> {
+              List<ClusterStatus.Replica> local = getLocalFollowers(status, shard);
+              return local.size() == 1 && isFaulted(local.getFirst());
+            })
+            .boxed()
+            .collect(Collectors.toSet());
+  }
+
+  private List<ClusterStatus.Replica> getLocalFollowers(ClusterStatus status, int shard) {
+    return status.getReplicas(shard).stream()
+        .filter(replica -> replica.site().equals(context.options().site()))
+        .filter(replica -> replica.role() == ClusterStatus.Role.REPLICA)
+        .toList();
+  }
+
+  private boolean isFaulted(ClusterStatus.Replica replica) {
+    return fault == Fault.LAG
+        ? replica.id().equals(target.id())
+        : replica.node().equals(target.node());
   }
 
   @Override
   public List<RequestStream> createStreams(StreamFactory streams) {
-    return context.createOtherShardReads(streams);
+    Set<Integer> faultedShards = new HashSet<>(detourShards);
+    faultedShards.add(FAULTED_SHARD);
+    return context.createOtherShardReads(streams, faultedShards);
   }
 
   @Override
   public void injectFault(RunControl control) throws InterruptedException {
-    List<ClusterStatus.Node> replicas =
-        context.admin().getStatus().getReplicas(FAULTED_SHARD).stream()
-            .filter(replica -> replica.site().equals(context.options().site()))
-            .filter(replica -> replica.role() == ClusterStatus.Role.REPLICA)
-            .toList();
-    if (replicas.isEmpty()) {
-      throw new CommandException(
-          "shard " + FAULTED_SHARD + " has no replica in site " + context.options().site());
-    }
-    isOnlyLocalReplica = replicas.size() == 1;
-    // The one that routers prefer for reads.
-    List<String> replicaIds = context.config().getReplicaIds(FAULTED_SHARD);
-    String id =
-        replicas.stream()
-            .map(ClusterStatus.Node::id)
-            .max(Comparator.comparingInt(replicaIds::indexOf))
-            .orElseThrow();
+    String id = target.id();
     // A paused process does not answer. The others are sampled, for their waiting reads.
-    context.health().setFaultedIds(fault == Fault.PAUSE ? List.of(id) : List.of());
+    context.health().setFaultedIds(fault == Fault.PAUSE ? List.of(target.node()) : List.of());
     control.recordEvent(
-        id + (isOnlyLocalReplica ? ", its site's only replica," : "") + " falls behind");
+        id
+            + (detourShards.contains(FAULTED_SHARD) ? ", its site's only replica," : "")
+            + " falls behind");
     double startSecond = control.getElapsedSeconds();
     switch (fault) {
       case LAG -> context.admin().setLag(id, APPLY_DELAY);
-      case PAUSE -> context.launcher().pauseProcesses(List.of(id));
-      case SLOW_DISK -> context.admin().setSyncDelay(id, SYNC_DELAY);
+      case PAUSE -> context.launcher().pauseProcesses(List.of(target.node()));
+      case SLOW_DISK -> context.admin().setSyncDelay(target.node(), SYNC_DELAY);
     }
     while (control.getElapsedSeconds() < startSecond + DETECTION_TIMEOUT_SECONDS) {
       if (isAvoidedBySite(id)) {
@@ -86,7 +110,7 @@ final class SlowReplicaScenario implements FaultScenario {
     }
   }
 
-  private boolean isAvoidedBySite(String nodeId) {
+  private boolean isAvoidedBySite(String replicaId) {
     List<String> routerIds =
         context.config().getRouters().stream()
             .filter(router -> router.site().equals(context.options().site()))
@@ -94,7 +118,7 @@ final class SlowReplicaScenario implements FaultScenario {
             .toList();
     return context.admin().getProcessStatuses(routerIds).values().stream()
             .map(process -> requireNonNull(process.server().router()))
-            .filter(router -> router.avoidedReplicaIds().contains(nodeId))
+            .filter(router -> router.avoidedReplicaIds().contains(replicaId))
             .count()
         == routerIds.size();
   }
@@ -103,14 +127,15 @@ final class SlowReplicaScenario implements FaultScenario {
   public List<Verdict> computeVerdicts(Window run) {
     int detectedSecond = FAULT_START_SECOND + DETECTION_SECONDS;
     Window localSite = run.selectSites(context.options().site()::equals);
+    boolean hasDetours = !detourShards.isEmpty();
     Window unaffected =
-        isOnlyLocalReplica
+        hasDetours
             ? localSite.selectClasses(RequestClass.FILTERED_READ)
             : localSite.selectTokenlessReads();
-    String requests = isOnlyLocalReplica ? "the site's reads of other shards" : "the site's reads";
+    String requests = hasDetours ? "the site's reads of other shards" : "the site's reads";
     // Without a local replica, a read of the shard costs one round trip to another site.
     double detourMillis =
-        isOnlyLocalReplica ? context.config().getSettings().linkRoundTrip().toMillis() : 0;
+        hasDetours ? context.config().getSettings().linkRoundTrip().toMillis() : 0;
     return List.of(
         run.selectReads().requireNoErrors("reads"),
         computeDetectionVerdict(run),

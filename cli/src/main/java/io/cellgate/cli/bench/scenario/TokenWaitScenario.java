@@ -33,8 +33,8 @@ final class TokenWaitScenario implements FaultScenario {
     this.beforeConnecting = context.health().takeSample(0);
     long clusterId = context.config().getSettings().clusterId();
     long position =
-        context.admin().getStatus().nodes().stream()
-            .map(ClusterStatus.Node::findState)
+        context.admin().getStatus().replicas().stream()
+            .map(ClusterStatus.Replica::state)
             .filter(Objects::nonNull)
             .mapToLong(NodeStatus::closedPosition)
             .reduce(0, Math::max);
