@@ -1,12 +1,24 @@
 package io.cellgate.replication;
 
 /**
- * This replica's log is corrupted, or contradicts its shard's history. It is thrown at start or on
- * the event loop. The process sets the log and the state machine's data aside, and starts again
- * empty.
+ * A log is corrupted, or contradicts its shard's history. It is thrown at start or on the event
+ * loop. The process sets the affected data aside, and starts those replicas again empty.
  */
 public final class LogCorruptedException extends RuntimeException {
+  private final int shard;
+
+  /** Reports corruption of the node's log, which affects all of its replicas. */
   public LogCorruptedException(String message) {
+    this(-1, message);
+  }
+
+  public LogCorruptedException(int shard, String message) {
     super(message);
+    this.shard = shard;
+  }
+
+  /** Returns the shard of the only affected replica, or -1 if all replicas are affected. */
+  public int getShard() {
+    return shard;
   }
 }

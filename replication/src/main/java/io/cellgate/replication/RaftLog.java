@@ -4,7 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.runtime.EventLoop;
-import io.cellgate.replication.clock.ClockCheckpoint;
+import io.cellgate.core.topology.ReplicaSpec;
+import io.cellgate.replication.clock.ClockAlarm;
 import io.cellgate.replication.clock.ClockMonitor;
 import io.cellgate.replication.clock.ClockProbe;
 import io.cellgate.replication.consensus.Consensus;
@@ -12,18 +13,14 @@ import io.cellgate.replication.consensus.ConsensusHost;
 import io.cellgate.replication.consensus.LocalReplica;
 import io.cellgate.replication.consensus.RaftMessage;
 import io.cellgate.replication.log.EntryLog;
-import io.cellgate.replication.log.LogIdentity;
-import io.cellgate.replication.log.LogWriter;
+import io.cellgate.replication.log.LogStore;
 import io.cellgate.replication.log.RollbackRecord;
-import io.cellgate.replication.log.SegmentedLog;
 import io.cellgate.replication.peer.ClosedPositionExchange;
 import io.cellgate.replication.peer.PeerLinks;
 import io.cellgate.replication.peer.SnapshotReceiver;
 import io.cellgate.replication.peer.SnapshotSender;
 import io.cellgate.transport.Connection;
 import io.cellgate.transport.Service;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
@@ -46,59 +43,35 @@ public final class RaftLog implements ReplicatedLog {
   private final EventLoop loop;
   private final SnapshotStore snapshots;
   private final EntryLog log;
-  private final LogWriter writer;
+  private final int shard;
+  private final LogStore store;
   private final RollbackRecord rollbackRecord;
   private final ClockMonitor clockMonitor;
   private final RevertGuard revertGuard;
   private final PeerLinks links;
   private final LocalReplica replica;
   private final Consensus consensus;
+  private boolean stopped;
   private boolean pollRequested;
   private long latestPollTime = Long.MAX_VALUE;
   private Cancellable timer = Cancellable.NONE;
   private long timerDeadline = Long.MAX_VALUE;
 
-  /**
-   * Returns a factory whose {@code start} reads the disk, and throws {@link LogCorruptedException}
-   * if the log is corrupted.
-   *
-   * @param createCluster whether an empty disk is that of a new cluster, rather than a lost one; it
-   *     must be true only at a node's very first start
-   */
-  public static Factory createFactory(
-      ReplicationEnvironment environment, ReplicationOptions options, boolean createCluster) {
-    return (listener, snapshots, stored) -> {
-      try {
-        RaftLog log = new RaftLog(environment, options, createCluster, listener, snapshots, stored);
-        log.start();
-        return log;
-      } catch (IOException error) {
-        throw new UncheckedIOException("cannot open the log of " + environment.node().id(), error);
-      }
-    };
-  }
-
-  private RaftLog(
+  RaftLog(
+      NodeReplication node,
       ReplicationEnvironment environment,
-      ReplicationOptions options,
-      boolean createCluster,
       Listener listener,
       SnapshotStore snapshots,
-      EntryId stored)
-      throws IOException {
+      EntryId stored) {
     this.environment = environment;
-    this.options = options;
+    this.options = node.options;
     this.loop = environment.loop();
     this.snapshots = snapshots;
-    LogIdentity identity =
-        new LogIdentity(environment.topology().getClusterId(), environment.node().shard());
-    SegmentedLog segments =
-        new SegmentedLog(
-            environment.disk(), identity, options.segmentBytes(), loop.getRandom().nextLong());
-    log = new EntryLog(segments, options, stored, createCluster);
-    writer = new LogWriter(loop, log, segments, environment.counters(), this::pollConsensus);
-    rollbackRecord = new RollbackRecord(environment.rollbackRecord(), identity, log);
-
+    this.rollbackRecord = node.rollbackRecord;
+    this.clockMonitor = node.clockMonitor;
+    this.shard = environment.node().shard();
+    store = node.log.getStore(shard);
+    log = new EntryLog(store, options, stored);
     replica =
         new LocalReplica(
             environment.getReplicaIds(),
@@ -108,23 +81,21 @@ public final class RaftLog implements ReplicatedLog {
             new Host(),
             listener);
     replica.resumeAfter(stored);
-    ClockCheckpoint previousClocks = rollbackRecord.verifyLog(loop.nanoTime());
-    if (previousClocks != null) {
+    if (rollbackRecord.isVerified(shard)) {
       replica.markVerified();
     }
     consensus = new Consensus(replica, options, environment.counters());
-    clockMonitor = new ClockMonitor(loop, environment.clock(), previousClocks);
-    links = new PeerLinks(environment, clockMonitor, new Receiver());
-    List<String> peerIds =
-        environment.getReplicaIds().stream()
-            .filter(id -> !id.equals(environment.node().id()))
+    links = new PeerLinks(environment, node.prober, new Receiver());
+    List<String> peerNodeIds =
+        environment.topology().getReplicas(shard).stream()
+            .filter(spec -> !spec.equals(environment.node()))
+            .map(ReplicaSpec::nodeId)
             .toList();
-    revertGuard =
-        new RevertGuard(
-            clockMonitor, peerIds, replica, consensus, rollbackRecord, links::probePeers);
+    revertGuard = new RevertGuard(clockMonitor, peerNodeIds, replica, consensus);
   }
 
-  private void start() {
+  void start() {
+    store.attach(log, new StoreOwner());
     SnapshotReceiver receiver =
         new SnapshotReceiver(
             environment.getReplicaIds(), snapshots, consensus::acceptsSnapshot, this::onInstalled);
@@ -139,7 +110,24 @@ public final class RaftLog implements ReplicatedLog {
     requestPoll();
   }
 
+  /** Steps down and leaves the shard for good. The listener hears nothing after this call. */
+  void stop() {
+    stopped = true;
+    timer.cancel();
+    consensus.startIncarnation();
+    environment.closedPositions().setReplica(shard, null);
+    links.stop();
+  }
+
+  void onAlarm(ClockAlarm alarm) {
+    revertGuard.onAlarm(alarm, loop.nanoTime());
+    requestPoll();
+  }
+
   private void onInstalled(EntryId last) {
+    if (stopped) {
+      return;
+    }
     environment.counters().getCounter("replication_snapshots_installed_total").increment();
     replica.resumeAfter(last);
     requestPoll();
@@ -157,6 +145,9 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   private void pollConsensus() {
+    if (stopped) {
+      return;
+    }
     long now = loop.nanoTime();
     if (!revertGuard.checkEvidence(now)) {
       schedulePoll(now + MAX_TIMER_LEAD_NANOS);
@@ -172,7 +163,7 @@ public final class RaftLog implements ReplicatedLog {
     long deadline = Math.min(consensus.poll(), latestPollTime);
     updateRollbackRecord(now);
     if (!consensus.isHoldingBatch()) {
-      writer.flush();
+      store.flush();
     }
     schedulePoll(deadline);
   }
@@ -192,9 +183,8 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   private void updateRollbackRecord(long now) {
-    if (replica.isVerified() && !revertGuard.isPaused()) {
-      rollbackRecord.update(now, clockMonitor);
-    }
+    rollbackRecord.setVerified(shard, replica.isVerified() && !revertGuard.isPaused());
+    rollbackRecord.update(now, clockMonitor);
   }
 
   @Override
@@ -263,7 +253,9 @@ public final class RaftLog implements ReplicatedLog {
 
   @Override
   public void compactThrough(EntryId entry) {
-    consensus.compactThrough(entry.index());
+    if (!stopped) {
+      log.compactThrough(entry);
+    }
   }
 
   @Override
@@ -285,7 +277,7 @@ public final class RaftLog implements ReplicatedLog {
 
   @Override
   public ReplicationStatus getStatus() {
-    String diskProblem = writer.describeStall();
+    String diskProblem = store.describeStall();
     return new ReplicationStatus(
         getTerm(),
         getPrimaryIndex(),
@@ -308,7 +300,7 @@ public final class RaftLog implements ReplicatedLog {
 
     @Override
     public void onProbe(int sender, ClockProbe probe) {
-      String peerId = environment.getReplicaIds().get(sender);
+      String peerId = environment.getNodeId(sender);
       long now = loop.nanoTime();
       revertGuard.checkEvidence(now);
       switch (probe) {
@@ -320,6 +312,18 @@ public final class RaftLog implements ReplicatedLog {
       }
       revertGuard.checkEvidence(now);
       requestPoll();
+    }
+  }
+
+  private final class StoreOwner implements LogStore.Owner {
+    @Override
+    public void onDurable() {
+      pollConsensus();
+    }
+
+    @Override
+    public long getNeededIndex() {
+      return consensus.getNeededIndex();
     }
   }
 
@@ -371,7 +375,7 @@ public final class RaftLog implements ReplicatedLog {
 
     @Override
     public boolean isDiskStalled() {
-      return !writer.describeStall().isEmpty();
+      return !store.describeStall().isEmpty();
     }
   }
 }

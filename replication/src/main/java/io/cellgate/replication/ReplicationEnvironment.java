@@ -5,27 +5,17 @@ import io.cellgate.core.runtime.Counters;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.core.topology.Topology;
-import io.cellgate.replication.disk.Disk;
 import io.cellgate.replication.peer.ClosedPositionExchange;
 import io.cellgate.transport.Network;
 import java.util.List;
 
-/**
- * What one replica's log needs from its process.
- *
- * @param disk a directory that only this log uses
- * @param rollbackRecord a directory that only this log uses, that outlives the process but not the
- *     boot (tmpfs), and that is never backed up or restored; its age is measured on {@code loop}'s
- *     clock, which on Linux is the same for all processes of a boot
- */
+/** What one replica's log needs from its process, besides {@link NodeReplication}. */
 public record ReplicationEnvironment(
     Topology topology,
     ReplicaSpec node,
     EventLoop loop,
     Network network,
     PositionClock clock,
-    Disk disk,
-    Disk rollbackRecord,
     ClosedPositionExchange closedPositions,
     Counters counters) {
   boolean isOnlyReplicaInSite() {
@@ -38,6 +28,11 @@ public record ReplicationEnvironment(
   /** Returns the ids of the shard's replicas, in order of preference as its primary. */
   public List<String> getReplicaIds() {
     return topology.getReplicas(node.shard()).stream().map(ReplicaSpec::id).toList();
+  }
+
+  /** Returns the node that hosts the shard's replica {@code replicaIndex}. */
+  public String getNodeId(int replicaIndex) {
+    return topology.getReplicas(node.shard()).get(replicaIndex).nodeId();
   }
 
   public int getReplicaIndex() {

@@ -2,12 +2,13 @@ package io.cellgate.replication;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.cellgate.replication.clock.ClockAlarm;
 import io.cellgate.replication.clock.ClockMonitor;
 import io.cellgate.replication.consensus.Consensus;
 import io.cellgate.replication.consensus.LocalReplica;
-import io.cellgate.replication.log.RollbackRecord;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,99 +23,91 @@ final class RevertGuard {
   /** Shorter than an election timeout, so that a false alarm keeps the primary. */
   private static final long MAX_PAUSE_NANOS = MILLISECONDS.toNanos(500);
 
-  private enum State {
-    TRUSTED,
-    PAUSED,
-    DEMOTED
-  }
-
   private final ClockMonitor monitor;
-  private final List<String> peerIds;
+  private final List<String> peerNodeIds;
   private final LocalReplica replica;
   private final Consensus consensus;
-  private final RollbackRecord rollbackRecord;
-  private final Runnable probePeers;
-  private State state = State.TRUSTED;
-  private long alarmCount;
+
+  /** The alarm that this replica has not ended yet. Unless it is paused, it has been demoted. */
+  private @Nullable ClockAlarm alarm;
+
+  private boolean paused;
   private long pauseDeadline;
   private boolean wasVerified;
 
   RevertGuard(
-      ClockMonitor monitor,
-      List<String> peerIds,
-      LocalReplica replica,
-      Consensus consensus,
-      RollbackRecord rollbackRecord,
-      Runnable probePeers) {
+      ClockMonitor monitor, List<String> peerNodeIds, LocalReplica replica, Consensus consensus) {
     this.monitor = monitor;
-    this.peerIds = peerIds;
+    this.peerNodeIds = peerNodeIds;
     this.replica = replica;
     this.consensus = consensus;
-    this.rollbackRecord = rollbackRecord;
-    this.probePeers = probePeers;
+  }
+
+  void onAlarm(ClockAlarm raised, long now) {
+    endAlarmIfCaughtUp();
+    if (alarm != null && raised.isImpliedByEarlierAlarm()) {
+      return;
+    }
+    if (alarm == null) {
+      wasVerified = replica.isVerified();
+    }
+    alarm = alarm == null ? raised : raised.mergeWith(alarm);
+    if (!paused) {
+      paused = true;
+      pauseDeadline = now + MAX_PAUSE_NANOS;
+    }
   }
 
   /** Acts on the latest evidence, and returns whether the replica may take part in consensus. */
   boolean checkEvidence(long now) {
-    if (state == State.DEMOTED && replica.isVerified()) {
-      endAlarm();
+    monitor.checkClocks();
+    endAlarmIfCaughtUp();
+    ClockAlarm current = alarm;
+    if (current == null) {
+      return true;
     }
-    long newAlarmCount = monitor.checkClocks();
-    if (newAlarmCount != alarmCount) {
-      alarmCount = newAlarmCount;
-      startPause(now);
-    }
-    if (state != State.TRUSTED && formsMajority(monitor::isAlarmRefutedBy)) {
+    if (formsMajority(peerId -> monitor.isRefutedBy(current, peerId))) {
       if (wasVerified) {
         replica.markVerified();
       }
-      endAlarm();
-    } else if (state == State.PAUSED
-        && (now >= pauseDeadline || !formsMajority(monitor::canRefuteAlarm))) {
+      alarm = null;
+      paused = false;
+    } else if (paused
+        && (now >= pauseDeadline
+            || !formsMajority(peerId -> monitor.canBeRefutedBy(current, peerId)))) {
       demoteReplica();
     }
-    return state != State.PAUSED;
+    return !paused;
   }
 
-  private void startPause(long now) {
-    if (state == State.TRUSTED) {
-      wasVerified = replica.isVerified();
+  private void endAlarmIfCaughtUp() {
+    if (!paused && replica.isVerified()) {
+      alarm = null;
     }
-    if (state != State.PAUSED) {
-      state = State.PAUSED;
-      pauseDeadline = now + MAX_PAUSE_NANOS;
-    }
-    // A process that dies during the alarm must not hand its trust to the next.
-    rollbackRecord.delete();
-    probePeers.run();
   }
 
   /** A majority includes a machine that was not reverted, by the assumption on old disks. */
   private boolean formsMajority(Predicate<String> includesPeer) {
-    return peerIds.stream().filter(includesPeer).count() >= (peerIds.size() + 1) / 2;
+    return peerNodeIds.stream().filter(includesPeer).count() >= (peerNodeIds.size() + 1) / 2;
   }
 
   private void demoteReplica() {
     if (replica.isVerified()) {
       LOGGER.warn("This replica is unverified: its machine may have been suspended or reverted");
     }
-    state = State.DEMOTED;
+    paused = false;
     consensus.startIncarnation();
   }
 
-  private void endAlarm() {
-    state = State.TRUSTED;
-    monitor.clearAlarm();
-  }
-
   /**
-   * Returns whether no alarm is open or unseen. Unlike {@link #checkEvidence}, it takes no action.
+   * Returns whether no alarm is open or unseen. Unlike {@link #checkEvidence}, it changes no role.
    */
   boolean isTrusted() {
-    return state == State.TRUSTED && monitor.checkClocks() == alarmCount;
+    monitor.checkClocks();
+    return alarm == null;
   }
 
   boolean isPaused() {
-    return state == State.PAUSED;
+    return paused;
   }
 }

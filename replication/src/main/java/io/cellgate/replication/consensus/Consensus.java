@@ -264,9 +264,9 @@ public final class Consensus {
     }
   }
 
-  public void compactThrough(long storedIndex) {
-    log.compact(
-        storedIndex, primary == null ? Long.MAX_VALUE : primary.getNeededIndex(host.nanoTime()));
+  /** Returns the lowest index after which a running follower still needs this replica's log. */
+  public long getNeededIndex() {
+    return primary == null ? Long.MAX_VALUE : primary.getNeededIndex(host.nanoTime());
   }
 
   /** Returns whether the log's newest entries should not be written until a later poll. */

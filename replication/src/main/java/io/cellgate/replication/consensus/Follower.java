@@ -88,6 +88,7 @@ final class Follower {
         ? !contained || term > committed.term()
         : term < committed.term()) {
       throw new LogCorruptedException(
+          log.getShard(),
           "the primary's entry %d of term %d contradicts this replica's committed %s"
               .formatted(index, term, committed));
     }

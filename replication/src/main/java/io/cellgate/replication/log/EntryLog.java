@@ -6,7 +6,6 @@ import io.cellgate.replication.EntryId;
 import io.cellgate.replication.LogCorruptedException;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.replication.ReplicationOptions;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -19,17 +18,8 @@ import org.jspecify.annotations.Nullable;
  * <p>{@code base.index < tailIndex <= durable.index + 1 <= last.index + 1}
  */
 public final class EntryLog {
-  private static final int MAX_WRITE_BYTES = 1 << 20;
-
-  /** How much more log than usual is kept for a replica that is catching up. */
-  private static final int CATCH_UP_RETENTION_FACTOR = 16;
-
-  /**
-   * How much more than usual is cached while the state machine or a follower is about to read it.
-   */
-  private static final int UNREAD_CACHE_FACTOR = 8;
-
   private final LogStore store;
+  private final EntryCache cache;
   private final ReplicationOptions options;
 
   /** Maps an index to the term that holds from there to the next key. */
@@ -42,23 +32,24 @@ public final class EntryLog {
   private long tailIndex;
   private long tailBytes;
   private List<LogEntry> lastReadBlock = List.of();
+  private EntryId stored;
   private EntryId base;
+  private EntryId durableBase;
   private EntryId durable;
   private EntryId last;
   private HardState state;
   private HardState durableState;
 
-  /**
-   * Recovers the log, and aligns it with a state machine that holds everything through {@code
-   * stored}.
-   */
-  public EntryLog(LogStore store, ReplicationOptions options, EntryId stored, boolean createCluster)
-      throws IOException {
-    LogStore.Recovered recovered = store.recover(new HardState(0, createCluster));
+  /** Aligns the recovered log with a state machine that holds everything through {@code stored}. */
+  public EntryLog(LogStore store, ReplicationOptions options, EntryId stored) {
+    LogStore.Recovered recovered = store.getRecovered();
     this.store = store;
+    this.cache = store.cache;
     this.options = options;
+    this.stored = stored;
     terms = recovered.terms();
     base = recovered.base();
+    durableBase = base;
     last = recovered.last();
     durable = last;
     tailIndex = last.index() + 1;
@@ -66,10 +57,15 @@ public final class EntryLog {
     state = new HardState(Math.max(durableState.term(), stored.term()), durableState.initialized());
     if (stored.index() < base.index()) {
       throw new LogCorruptedException(
+          store.shard,
           "the stored data ends at index %d, but the log starts after index %d"
               .formatted(stored.index(), base.index()));
     }
     skipTo(stored);
+  }
+
+  public int getShard() {
+    return store.shard;
   }
 
   public long getTerm() {
@@ -149,6 +145,10 @@ public final class EntryLog {
           "index %d is outside the log (%d, %d]".formatted(index, base.index(), last.index()));
     }
     if (isInMemory(index)) {
+      if (!lastReadBlock.isEmpty() && index == lastReadBlock.getLast().index() + 1) {
+        // The reader has caught up, and a node cannot keep a block for each of its replicas.
+        lastReadBlock = List.of();
+      }
       return tail.get((int) (index - tailIndex));
     }
     if (lastReadBlock.isEmpty()
@@ -186,7 +186,7 @@ public final class EntryLog {
       terms.put(entry.index(), entry.term());
     }
     tail.add(entry);
-    tailBytes += entry.getMemoryBytes();
+    addTailBytes(entry.getMemoryBytes());
     unsynced.add(entry.index(), entry.getMemoryBytes());
     last = entry.getId();
   }
@@ -195,7 +195,7 @@ public final class EntryLog {
   public void truncateAbove(long index) {
     last = getId(index);
     while (!tail.isEmpty() && tail.getLast().index() > index) {
-      tailBytes -= tail.removeLast().getMemoryBytes();
+      addTailBytes(-tail.removeLast().getMemoryBytes());
     }
     tailIndex = Math.min(tailIndex, index + 1);
     terms.tailMap(index, false).clear();
@@ -223,72 +223,87 @@ public final class EntryLog {
     terms.put(stored.index(), stored.term());
   }
 
-  /**
-   * Releases old segments.
-   *
-   * @param storedIndex the state machine holds everything through this index durably
-   * @param neededIndex another replica is catching up from this index
-   */
-  public void compact(long storedIndex, long neededIndex) {
-    long maxIndex = Math.min(storedIndex, durable.index());
-    EntryId boundary = store.findBoundary(maxIndex, options.retainedBytes());
-    if (boundary.index() > neededIndex) {
-      advanceBase(store.findBoundary(neededIndex, 0));
-      boundary = store.findBoundary(maxIndex, options.retainedBytes() * CATCH_UP_RETENTION_FACTOR);
+  /** Reports that the state machine durably holds everything through {@code entry}. */
+  public void compactThrough(EntryId entry) {
+    if (entry.index() > stored.index()) {
+      stored = entry;
+      store.setStoredIndex(entry.index());
     }
-    advanceBase(boundary);
   }
 
-  private void advanceBase(EntryId boundary) {
+  EntryId getStored() {
+    return stored;
+  }
+
+  /** Returns the last entry that both the state machine and the disk hold. */
+  EntryId getReleasable() {
+    return stored.index() <= durable.index() ? stored : durable;
+  }
+
+  /** Drops the entries through {@code boundary}, which is at most {@link #getReleasable}. */
+  void advanceBase(EntryId boundary) {
     if (boundary.index() > base.index()) {
       base = boundary;
       terms.headMap(base.index(), false).clear();
       terms.put(base.index(), base.term());
-      evictEntries(base.index(), 0);
+      evictEntries(base.index(), Long.MAX_VALUE);
     }
   }
 
+  boolean hasChanges() {
+    return durable.index() != last.index()
+        || !durableState.equals(state)
+        || durableBase.index() != base.index();
+  }
+
   /** Returns the next changes to write, or null if everything is durable. */
-  @Nullable WriteBatch createBatch() {
-    if (durable.index() == last.index() && durableState.equals(state)) {
-      return null;
-    }
-    return new WriteBatch(state, base, durable, getEntries(durable.index() + 1, MAX_WRITE_BYTES));
+  @Nullable WriteBatch createBatch(int maxBytes) {
+    return hasChanges()
+        ? new WriteBatch(state, base, durable, getEntries(durable.index() + 1, maxBytes))
+        : null;
   }
 
   void markDurable(WriteBatch batch) {
     durableState = batch.state();
+    durableBase = batch.base();
     EntryId written = batch.getLast();
     // A truncation or snapshot during the write may have voided the batch's entries.
     if (written.index() > durable.index() && contains(written.term(), written.index())) {
       durable = written;
       unsynced.removeThrough(written.index());
     }
-    limitCache(durable.index(), (long) UNREAD_CACHE_FACTOR * options.cachedBytes());
+    evictEntries(durable.index(), cache.getExcessUnreadBytes(tailBytes));
   }
 
   public boolean isCacheFull() {
-    return tailBytes > options.cachedBytes();
+    return cache.getExcessBytes(tailBytes) > 0;
   }
 
   /** Shrinks a full cache by entries through {@code readIndex}, which no reader needs soon. */
   public void releaseThrough(long readIndex) {
-    limitCache(Math.min(readIndex, durable.index()), options.cachedBytes());
+    evictEntries(Math.min(readIndex, durable.index()), cache.getExcessBytes(tailBytes));
   }
 
-  private void limitCache(long maxIndex, long maxBytes) {
-    if (tailBytes > maxBytes) {
-      // A quarter more than needed amortizes shifting the list.
-      evictEntries(maxIndex, maxBytes * 3 / 4);
-    }
+  /** Returns the cached bytes to the node's budget. The log is not used afterwards. */
+  void releaseCache() {
+    addTailBytes(-tailBytes);
   }
 
-  private void evictEntries(long maxIndex, long targetBytes) {
+  private void evictEntries(long maxIndex, long maxBytes) {
     int count = 0;
-    while (tailIndex <= maxIndex && tailBytes > targetBytes) {
-      tailBytes -= tail.get(count++).getMemoryBytes();
+    long bytes = 0;
+    while (tailIndex <= maxIndex && bytes < maxBytes) {
+      bytes += tail.get(count++).getMemoryBytes();
       tailIndex++;
     }
-    tail.subList(0, count).clear();
+    if (count > 0) {
+      tail.subList(0, count).clear();
+      addTailBytes(-bytes);
+    }
+  }
+
+  private void addTailBytes(long bytes) {
+    tailBytes += bytes;
+    cache.addBytes(bytes);
   }
 }

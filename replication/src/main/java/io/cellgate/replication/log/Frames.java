@@ -43,12 +43,27 @@ final class Frames {
     return intact ? new ByteReader(bytes, header.getOffset(), length) : null;
   }
 
+  /** Returns whether an intact frame of a segment with {@code salt} starts after {@code offset}. */
+  static boolean hasFrameAfter(long salt, byte[] bytes, int offset) {
+    for (int next = offset + 1; next < bytes.length; next++) {
+      if (decode(salt + next, bytes, next) != null) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the body CRC of the frame at {@code offset}. */
+  static int readBodyChecksum(byte[] bytes, int offset) {
+    return new ByteReader(bytes, offset + Integer.BYTES, Integer.BYTES).readInt();
+  }
+
   private static int computeHeaderChecksum(long seed, int length, int bodyChecksum) {
     ByteWriter fields = new ByteWriter(16).writeLong(seed).writeInt(length).writeInt(bodyChecksum);
     return computeChecksum(fields.getBuffer(), 0, fields.getSize());
   }
 
-  private static int computeChecksum(byte[] bytes, int offset, int length) {
+  static int computeChecksum(byte[] bytes, int offset, int length) {
     CRC32C checksum = new CRC32C();
     checksum.update(bytes, offset, length);
     return (int) checksum.getValue();

@@ -10,6 +10,8 @@ import io.cellgate.core.codec.ByteWriter;
  * @param initialized false from a start on an empty disk until the replica is first verified
  */
 public record HardState(long term, boolean initialized) {
+  static final HardState EMPTY = new HardState(0, false);
+
   void writeTo(ByteWriter writer) {
     writer.writeVarLong(term).writeBoolean(initialized);
   }

@@ -3,29 +3,241 @@ package io.cellgate.replication.log;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.LogEntry;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One replica's log on disk. One thread at a time calls {@link #write}. The event loop may
- * meanwhile read entries that no batch in progress replaces or releases.
+ * One replica's part of the {@link SharedLog}. It turns the changes of the replica's {@link
+ * EntryLog}, and those that {@link LogPurger} asks for, into records. Belongs to the event loop.
  */
-public interface LogStore {
-  /** What the disk held at start. {@code terms} maps the first index of each term to the term. */
+public final class LogStore {
+  private static final int MAX_READ_BYTES = 64 << 10;
+
+  /** Among other replicas' records, each record costs a system call. */
+  private static final int MAX_READ_RECORDS = 64;
+
+  /** The replica that uses the store. */
+  public interface Owner {
+    /** Some of the log's changes have become durable. */
+    void onDurable();
+
+    /** Returns the lowest index after which another replica is about to read the log. */
+    long getNeededIndex();
+  }
+
+  /** What the disk holds. {@code terms} maps the first index of each term to the term. */
   record Recovered(HardState state, EntryId base, EntryId last, NavigableMap<Long, Long> terms) {}
 
-  /** Reads and checks the whole log. An empty disk gets a log with {@code initialState}. */
-  Recovered recover(HardState initialState) throws IOException;
+  /** A started replica's log, and its batch in the frame that is being written. */
+  private static final class Attachment {
+    final EntryLog log;
+    final Owner owner;
+    @Nullable WriteBatch batch;
 
-  /** Makes {@code batch} durable. After a failure, the next call must pass the same batch. */
-  void write(WriteBatch batch) throws IOException;
+    Attachment(EntryLog log, Owner owner) {
+      this.log = log;
+      this.owner = owner;
+    }
+  }
 
-  /** Returns the entry {@code firstIndex} and some that follow it, through {@code maxIndex}. */
-  List<LogEntry> read(long firstIndex, long maxIndex);
+  private record Copy(List<LogEntry> entries, long truncationCount) {}
+
+  final int shard;
+  final DurableLog durable = new DurableLog();
+  final EntryCache cache;
+  private final SegmentFiles files;
+  private final LogWriter writer;
+  private final LogPurger purger;
+  private @Nullable Attachment attachment;
+  private @Nullable Copy pendingCopy;
+  private boolean stateCopyPending;
+  private boolean discardPending;
+
+  /** From {@link #discard} until its record is durable, {@link #durable} describes a void log. */
+  private boolean discarding;
+
+  /** Whether the store is in the writer's queue. */
+  boolean queued;
+
+  LogStore(int shard, SegmentFiles files, LogWriter writer, LogPurger purger, EntryCache cache) {
+    this.shard = shard;
+    this.files = files;
+    this.writer = writer;
+    this.purger = purger;
+    this.cache = cache;
+  }
+
+  Recovered getRecovered() {
+    if (discarding) {
+      return new Recovered(
+          HardState.EMPTY, EntryId.NONE, EntryId.NONE, new TreeMap<>(Map.of(0L, 0L)));
+    }
+    return new Recovered(
+        durable.getState(), durable.getBase(), durable.getLast(), durable.copyTerms());
+  }
+
+  /** Starts storing the changes of {@code log}, which was created from this store. */
+  public void attach(EntryLog log, Owner owner) {
+    if (attachment != null) {
+      throw new IllegalStateException("the log of shard " + shard + " is already in use");
+    }
+    attachment = new Attachment(log, owner);
+    durable.extents.setStoredIndex(log.getStored().index());
+  }
+
+  /** Detaches the replica, and empties its log. Its next start finds an empty disk. */
+  public void discard() {
+    if (attachment != null) {
+      attachment.log.releaseCache();
+    }
+    attachment = null;
+    pendingCopy = null;
+    discardPending = true;
+    discarding = true;
+    flush();
+  }
+
+  /** Has the log's changes written with one of the next frames. */
+  public void flush() {
+    if (!queued && hasChanges()) {
+      writer.enqueue(this);
+    }
+  }
+
+  /** Returns why the log is not becoming durable, or an empty string. */
+  public String describeStall() {
+    return writer.describeStall();
+  }
+
+  boolean hasChanges() {
+    return discardPending
+        || stateCopyPending
+        || pendingCopy != null
+        || (attachment != null && attachment.log.hasChanges());
+  }
 
   /**
-   * Returns the latest entry through which the log can be released so that at least {@code
-   * retainedBytes} stay below {@code index}, or {@link EntryId#NONE}.
+   * Adds the next changes to {@code records}, and returns the size of their entries. No frame is
+   * being written, so {@link #durable} is current.
    */
-  EntryId findBoundary(long index, long retainedBytes);
+  long collectRecords(List<LogRecord> records, int maxBytes) {
+    long bytes = 0;
+    if (pendingCopy != null
+        && pendingCopy.truncationCount() == durable.getTruncationCount()
+        && pendingCopy.entries().getFirst().index() > durable.getBase().index()) {
+      bytes += addEntries(records, pendingCopy.entries(), /* copied= */ true);
+    }
+    WriteBatch batch = attachment == null ? null : attachment.log.createBatch(maxBytes);
+    if (discardPending) {
+      records.add(new LogRecord.State(shard, HardState.EMPTY, EntryId.NONE, true));
+    } else if (batch == null && stateCopyPending) {
+      records.add(new LogRecord.State(shard, durable.getState(), durable.getBase(), false));
+    }
+    if (attachment != null && batch != null) {
+      attachment.batch = batch;
+      boolean startsLog =
+          batch.previous().equals(batch.base()) && !batch.previous().equals(durable.getLast());
+      if (startsLog
+          || discardPending
+          || stateCopyPending
+          || !batch.state().equals(durable.getState())
+          || !batch.base().equals(durable.getBase())) {
+        records.add(new LogRecord.State(shard, batch.state(), batch.base(), startsLog));
+      }
+      bytes += addEntries(records, batch.entries(), /* copied= */ false);
+    }
+    pendingCopy = null;
+    stateCopyPending = false;
+    discardPending = false;
+    return bytes;
+  }
+
+  private long addEntries(List<LogRecord> records, List<LogEntry> entries, boolean copied) {
+    long bytes = 0;
+    for (LogEntry entry : entries) {
+      bytes += entry.getMemoryBytes();
+    }
+    if (!entries.isEmpty()) {
+      records.add(new LogRecord.Entries(shard, entries, copied));
+    }
+    return bytes;
+  }
+
+  /** Completes the frame with the records of {@link #collectRecords}. */
+  void finishWrite() {
+    discarding = discardPending;
+    Attachment current = attachment;
+    WriteBatch batch = current == null ? null : current.batch;
+    if (current != null && batch != null) {
+      current.batch = null;
+      current.log.markDurable(batch);
+      current.owner.onDurable();
+    }
+  }
+
+  /** Returns the entry {@code firstIndex} and some that follow it, through {@code maxIndex}. */
+  List<LogEntry> read(long firstIndex, long maxIndex) {
+    List<Extent> extents = new ArrayList<>();
+    int slot = durable.extents.findSlot(firstIndex);
+    long nextIndex = firstIndex;
+    for (int bytes = 0;
+        nextIndex <= maxIndex && bytes < MAX_READ_BYTES && extents.size() < MAX_READ_RECORDS; ) {
+      Extent extent = durable.extents.get(slot++).clipTo(firstIndex, maxIndex);
+      extents.add(extent);
+      bytes += extent.length();
+      nextIndex = extent.lastIndex() + 1;
+    }
+    try {
+      return files.read(extents);
+    } catch (IOException error) {
+      throw new UncheckedIOException("cannot read log entry " + firstIndex, error);
+    }
+  }
+
+  /** Records that the state machine durably holds everything through {@code storedIndex}. */
+  void setStoredIndex(long storedIndex) {
+    durable.extents.setStoredIndex(storedIndex);
+    purger.requestCheck();
+  }
+
+  /** Returns the last entry that the replica itself no longer needs. */
+  EntryId getReleasable() {
+    return attachment == null || discarding ? durable.getBase() : attachment.log.getReleasable();
+  }
+
+  long getNeededIndex() {
+    return attachment == null ? Long.MAX_VALUE : attachment.owner.getNeededIndex();
+  }
+
+  /** Returns whether a frame must finish before {@link #durable} shows what is left to purge. */
+  boolean hasPendingPurge() {
+    return discarding
+        || stateCopyPending
+        || pendingCopy != null
+        || (attachment != null && attachment.log.getBase().index() > durable.getBase().index());
+  }
+
+  /** Drops the entries through {@code entry}, which the disk held at {@code truncationCount}. */
+  void releaseThrough(EntryId entry, long truncationCount) {
+    if (attachment != null && !discarding && truncationCount == durable.getTruncationCount()) {
+      attachment.log.advanceBase(entry);
+      flush();
+    }
+  }
+
+  /** Writes {@code entries} again, which the disk held at {@code truncationCount}. */
+  void copyEntries(List<LogEntry> entries, long truncationCount) {
+    pendingCopy = new Copy(entries, truncationCount);
+    flush();
+  }
+
+  void copyState() {
+    stateCopyPending = true;
+    flush();
+  }
 }

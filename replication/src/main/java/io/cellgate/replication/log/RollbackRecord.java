@@ -4,96 +4,105 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
-import io.cellgate.replication.EntryId;
 import io.cellgate.replication.clock.ClockCheckpoint;
 import io.cellgate.replication.clock.ClockMonitor;
 import io.cellgate.replication.disk.Disk;
 import io.cellgate.replication.disk.DiskFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Arrays;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A verified replica's durable term and last entry, in memory that outlives the process but not the
- * boot. No backup contains it, so it shows whether the disk that a restarted process finds is the
- * one that the previous process left.
+ * The last durable frame of a node's log, and which of its replicas are verified, in memory that
+ * outlives the process but not the boot. No backup contains it, so it shows whether the disk that a
+ * restarted process finds is the one that the previous process left.
  */
 public final class RollbackRecord {
   private static final Logger LOGGER = LoggerFactory.getLogger(RollbackRecord.class);
   private static final String FILE_NAME = "mirror";
-  private static final int FORMAT_VERSION = 2;
-  private static final int MAX_FILE_BYTES = 128;
+  private static final int FORMAT_VERSION = 3;
+  private static final int MAX_FILE_BYTES = 64 << 10;
 
-  /**
-   * After this long, the replica may have run on another machine since the rollback-detection
-   * record was written.
-   */
+  /** After this long, the node may have run on another machine since the record was written. */
   private static final long MAX_AGE_NANOS = SECONDS.toNanos(600);
 
+  private record Content(ClockCheckpoint clocks, long frameId, BitSet verifiedShards) {}
+
   private final Disk disk;
-  private final LogIdentity identity;
-  private final EntryLog log;
+  private final BitSet verifiedShards = new BitSet();
+  private @Nullable Content previous;
+  private boolean previousFrameFound;
   private @Nullable DiskFile file;
-  private long recordedTerm;
-  private EntryId recordedEntry = EntryId.NONE;
+  private long frameId;
+  private boolean changed;
   private long refreshTime = Long.MIN_VALUE;
 
-  public RollbackRecord(Disk disk, LogIdentity identity, EntryLog log) {
+  /** Reads what the previous process left. */
+  public RollbackRecord(Disk disk) {
     this.disk = disk;
-    this.identity = identity;
-    this.log = log;
+    try (DiskFile existing = disk.openFile(FILE_NAME)) {
+      ByteReader body = Frames.decode(FORMAT_VERSION, existing.read(0, MAX_FILE_BYTES), 0);
+      if (body != null) {
+        previous =
+            new Content(
+                ClockCheckpoint.readFrom(body), body.readLong(), BitSet.valueOf(body.readBytes()));
+      }
+    } catch (IOException error) {
+      LOGGER.warn("Cannot read the rollback-detection record; starting unverified", error);
+    }
+  }
+
+  /** Receives each durable frame of the log in order, from the first that recovery reads. */
+  public void onFrame(long id) {
+    previousFrameFound |= previous != null && previous.frameId() == id;
+    frameId = id;
+    changed = true;
   }
 
   /**
-   * Returns the previous process's clocks if a recent record verifies the recovered log. Otherwise
-   * deletes the record and returns null.
+   * Returns the previous process's clocks if its record is recent and verifies the recovered log.
+   * Otherwise deletes the record and returns null.
    */
   public @Nullable ClockCheckpoint verifyLog(long now) {
-    ByteReader body = readFile();
-    if (body != null && LogIdentity.readFrom(body).equals(identity)) {
-      ClockCheckpoint clocks = ClockCheckpoint.readFrom(body);
-      long age = now - clocks.time();
-      long term = body.readVarLong();
-      EntryId entry = EntryId.readFrom(body);
-      if (age >= 0
-          && age <= MAX_AGE_NANOS
-          && log.getDurableTerm() >= term
-          && log.contains(entry.term(), entry.index())) {
-        return clocks;
+    if (previous != null && previousFrameFound) {
+      long age = now - previous.clocks().time();
+      if (age >= 0 && age <= MAX_AGE_NANOS) {
+        verifiedShards.or(previous.verifiedShards());
+        return previous.clocks();
       }
     }
-    delete();
+    clear();
     return null;
   }
 
-  private @Nullable ByteReader readFile() {
-    try (DiskFile existing = disk.openFile(FILE_NAME)) {
-      return Frames.decode(FORMAT_VERSION, existing.read(0, MAX_FILE_BYTES), 0);
-    } catch (IOException error) {
-      LOGGER.warn("Cannot read the rollback-detection record; starting unverified", error);
-      return null;
+  public boolean isVerified(int shard) {
+    return verifiedShards.get(shard);
+  }
+
+  /** Sets how the replica of {@code shard} restarts, from the next {@link #update} on. */
+  public void setVerified(int shard, boolean verified) {
+    if (verifiedShards.get(shard) != verified) {
+      verifiedShards.set(shard, verified);
+      changed = true;
+      if (verifiedShards.isEmpty()) {
+        clear();
+      }
     }
   }
 
-  /**
-   * Records the log's durable state. A verified replica calls this before it relies on that state.
-   */
+  /** Stores the log's durable state. A verified replica calls this before it relies on it. */
   public void update(long now, ClockMonitor clockMonitor) {
     boolean refreshDue = now >= refreshTime;
-    if (!refreshDue
-        && recordedTerm == log.getDurableTerm()
-        && recordedEntry.equals(log.getDurable())) {
+    if (!(changed || refreshDue) || verifiedShards.isEmpty()) {
       return;
     }
-    recordedTerm = log.getDurableTerm();
-    recordedEntry = log.getDurable();
+    changed = false;
     ByteWriter body = new ByteWriter();
-    identity.writeTo(body);
     clockMonitor.createCheckpoint(now).writeTo(body);
-    recordedEntry.writeTo(body.writeVarLong(recordedTerm));
+    body.writeLong(frameId).writeBytes(verifiedShards.toByteArray());
     try {
       if (refreshDue) {
         refreshTime = now + ClockCheckpoint.MAX_INTERVAL_NANOS;
@@ -104,7 +113,7 @@ public final class RollbackRecord {
         file = disk.openFile(FILE_NAME);
       }
       // The version is the checksum seed, so a record in another format verifies nothing.
-      file.write(0, Arrays.copyOf(Frames.encode(FORMAT_VERSION, body), MAX_FILE_BYTES));
+      file.write(0, Frames.encode(FORMAT_VERSION, body));
     } catch (IOException error) {
       LOGGER.debug(
           "Cannot write the rollback-detection record; a restart will be unverified", error);
@@ -113,8 +122,9 @@ public final class RollbackRecord {
     }
   }
 
-  /** Makes the next start unverified, unless {@link #update} is called again. */
-  public void delete() {
+  /** Makes the next start of every replica unverified, until {@link #setVerified} is called. */
+  public void clear() {
+    verifiedShards.clear();
     refreshTime = Long.MIN_VALUE;
     deleteFile();
   }
@@ -128,7 +138,8 @@ public final class RollbackRecord {
     }
   }
 
-  private void closeFile() throws IOException {
+  /** Closes the file, and keeps its content. */
+  public void closeFile() throws IOException {
     DiskFile open = file;
     file = null;
     if (open != null) {

@@ -1,77 +1,50 @@
 package io.cellgate.replication.log;
 
-import static java.util.Objects.requireNonNull;
-
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
-import io.cellgate.replication.EntryId;
 import io.cellgate.replication.LogCorruptedException;
-import io.cellgate.replication.LogEntry;
 import io.cellgate.replication.disk.DiskFile;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 
 /**
- * One log file: a header, one frame per group commit, then zeros. A frame holds the {@link
- * HardState} and consecutive entries. Each frame is synced before the next is written, so only the
- * last one can be torn.
- *
- * <p>The writing thread owns a segment, except that the event loop calls {@link #readBlock} and the
- * getters.
+ * One log file: a header, one frame per group commit, then zeros. Each frame is synced before the
+ * next is written, so only the last one can be torn. One thread at a time appends; any may read.
  */
 final class Segment {
-  private static final int BLOCK_BYTES = 64 << 10;
-
   final String name;
   final SegmentHeader header;
   private final DiskFile file;
 
-  /** The first index and the file offset of one frame about every {@link #BLOCK_BYTES}. */
-  private final NavigableMap<Long, Long> blockOffsets = new ConcurrentSkipListMap<>();
-
-  private long nextBlockOffset;
-
   /** 0, the offset of the header, until there is another frame. */
-  private long lastFrameOffset;
+  private int lastFrameOffset;
 
-  private long allocatedSize;
-  private volatile long size = SegmentHeader.MAX_BYTES;
-  private EntryId last;
-  private HardState state;
+  private int allocatedSize;
+  private volatile int size = SegmentHeader.BYTES;
 
   Segment(String name, DiskFile file, SegmentHeader header) {
     this.name = name;
     this.file = file;
     this.header = header;
-    this.last = header.previous();
-    this.state = header.state();
   }
 
   /**
-   * Reads the intact frames, and passes their entries to {@code visitor}.
+   * Passes the body and the checksum of each intact frame to {@code visitor}. Offsets in a body are
+   * those of the file.
    *
-   * @throws LogCorruptedException if an intact frame follows a corrupted one
+   * @throws LogCorruptedException if an intact frame of the newest segment follows a corrupted one
    */
-  void recover(Consumer<LogEntry> visitor) throws IOException {
+  void recover(boolean newest, ObjIntConsumer<ByteReader> visitor) throws IOException {
     byte[] bytes = file.read(0, Math.toIntExact(file.getSize()));
     ByteReader body;
-    while ((body = Frames.decode(header.salt() + size, bytes, (int) size)) != null) {
-      int frameBytes = Frames.HEADER_BYTES + body.getRemaining();
-      HardState frameState = HardState.readFrom(body);
-      List<LogEntry> entries = body.readList(LogEntry::readFrom);
-      entries.forEach(visitor);
-      recordFrame(frameState, entries, frameBytes);
+    while ((body = Frames.decode(header.salt() + size, bytes, size)) != null) {
+      lastFrameOffset = size;
+      size = body.getOffset() + body.getRemaining();
+      visitor.accept(body, Frames.readBodyChecksum(bytes, lastFrameOffset));
     }
-    for (int offset = (int) size + 1; offset < bytes.length; offset++) {
-      if (Frames.decode(header.salt() + offset, bytes, offset) != null) {
-        throw describeCorruption(size);
-      }
+    if (newest && Frames.hasFrameAfter(header.salt(), bytes, size)) {
+      throw describeCorruption(getEndAddress());
     }
   }
 
@@ -81,81 +54,45 @@ final class Segment {
    */
   void prepareForAppends() throws IOException {
     file.truncate(size);
-    file.write(
-        lastFrameOffset, file.read(lastFrameOffset, Math.toIntExact(size - lastFrameOffset)));
+    file.write(lastFrameOffset, file.read(lastFrameOffset, size - lastFrameOffset));
     file.sync();
   }
 
   /**
-   * Durably appends one frame. After a failure, the same call may be repeated.
+   * Durably appends one frame, and returns its checksum. After a failure, the call may be repeated.
    *
    * @param paddingBytes zeros to add when the file grows, so that most syncs write no metadata
    */
-  void append(HardState frameState, List<LogEntry> entries, int paddingBytes) throws IOException {
-    ByteWriter body =
-        new ByteWriter(64 + entries.stream().mapToInt(LogEntry::getMemoryBytes).sum());
-    frameState.writeTo(body);
-    byte[] frame = Frames.encode(header.salt() + size, body.writeList(entries, LogEntry::writeTo));
+  int append(ByteWriter body, int paddingBytes) throws IOException {
+    int offset = size;
+    byte[] frame = Frames.encode(header.salt() + offset, body);
     byte[] padded =
-        size + frame.length <= allocatedSize
+        offset + frame.length <= allocatedSize
             ? frame
             : Arrays.copyOf(frame, frame.length + paddingBytes);
-    file.write(size, padded);
+    file.write(offset, padded);
     file.sync();
-    allocatedSize = Math.max(allocatedSize, size + padded.length);
-    recordFrame(frameState, entries, frame.length);
+    allocatedSize = Math.max(allocatedSize, offset + padded.length);
+    size = offset + frame.length;
+    return Frames.readBodyChecksum(frame, 0);
   }
 
-  private void recordFrame(HardState frameState, List<LogEntry> entries, int frameBytes) {
-    long offset = size;
-    lastFrameOffset = offset;
-    size = offset + frameBytes;
-    state = frameState;
-    if (!entries.isEmpty()) {
-      last = entries.getLast().getId();
-      if (offset >= nextBlockOffset) {
-        blockOffsets.put(entries.getFirst().index(), offset);
-        nextBlockOffset = offset + BLOCK_BYTES;
-      }
-    }
+  byte[] read(long address, int length) throws IOException {
+    return file.read(address - header.startAddress(), length);
   }
 
-  /** Returns the entry {@code firstIndex} and the rest of its block, through {@code maxIndex}. */
-  List<LogEntry> readBlock(long firstIndex, long maxIndex) throws IOException {
-    long segmentEnd = size;
-    long start = requireNonNull(blockOffsets.floorEntry(firstIndex)).getValue();
-    Map.Entry<Long, Long> nextBlock = blockOffsets.higherEntry(firstIndex);
-    int length = Math.toIntExact((nextBlock == null ? segmentEnd : nextBlock.getValue()) - start);
-    byte[] bytes = file.read(start, length);
-    List<LogEntry> entries = new ArrayList<>();
-    for (int offset = 0; offset < length; ) {
-      ByteReader body = Frames.decode(header.salt() + start + offset, bytes, offset);
-      if (body == null) {
-        throw describeCorruption(start + offset);
-      }
-      HardState.readFrom(body);
-      entries.addAll(body.readList(LogEntry::readFrom));
-      offset = body.getOffset();
-    }
-    entries.removeIf(entry -> entry.index() < firstIndex || entry.index() > maxIndex);
-    return entries;
-  }
-
-  private LogCorruptedException describeCorruption(long offset) {
+  LogCorruptedException describeCorruption(long address) {
     return new LogCorruptedException(
-        "log segment %s has a corrupted frame at offset %d".formatted(name, offset));
+        "log segment %s has a corrupted frame at offset %d"
+            .formatted(name, address - header.startAddress()));
   }
 
-  long getSize() {
+  int getSize() {
     return size;
   }
 
-  EntryId getLast() {
-    return last;
-  }
-
-  HardState getState() {
-    return state;
+  long getEndAddress() {
+    return header.startAddress() + size;
   }
 
   void close() throws IOException {

@@ -2,49 +2,69 @@ package io.cellgate.replication.log;
 
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
-import io.cellgate.replication.EntryId;
+import io.cellgate.replication.LogCorruptedException;
+import io.cellgate.replication.disk.Disk;
+import io.cellgate.replication.disk.DiskFile;
+import java.io.IOException;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
 
 /**
  * The first frame of a segment.
  *
- * @param previous the entry before the segment's first; older segments are void after it
- * @param startsLog whether all older segments are void
+ * @param startAddress the address of the segment's first byte, at which the previous segment ends
  */
-record SegmentHeader(
-    LogIdentity identity, long salt, EntryId previous, boolean startsLog, HardState state) {
-  /** No encoded header is longer, and no segment with a complete second frame is shorter. */
-  static final int MAX_BYTES = 96;
+record SegmentHeader(long clusterId, long salt, long startAddress) {
+  /** The offset of the second frame, in every format. */
+  static final int BYTES = 96;
 
-  private static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
+  private static final Pattern SEGMENT_NAME = Pattern.compile("[0-9]{16}\\.log");
+
+  /** A header of any format. {@code fields} follow the version. */
+  record Encoded(int version, ByteReader fields) {}
 
   byte[] encode() {
-    ByteWriter body = new ByteWriter().writeInt(FORMAT_VERSION).writeLong(salt);
-    identity.writeTo(body);
-    previous.writeTo(body);
-    state.writeTo(body.writeBoolean(startsLog));
-    return Arrays.copyOf(Frames.encode(0, body), MAX_BYTES);
+    ByteWriter body = new ByteWriter().writeInt(FORMAT_VERSION);
+    body.writeLong(clusterId).writeLong(salt).writeLong(startAddress);
+    return Arrays.copyOf(Frames.encode(0, body), BYTES);
   }
 
-  /** Returns the header at the start of {@code bytes}, or null if it is not intact. */
-  static @Nullable SegmentHeader decode(byte[] bytes) {
-    ByteReader body = Frames.decode(0, bytes, 0);
-    if (body == null) {
-      return null;
+  static SegmentHeader readFrom(ByteReader fields) {
+    return new SegmentHeader(fields.readLong(), fields.readLong(), fields.readLong());
+  }
+
+  /** Returns the header of each segment by file name, and deletes one whose creation was torn. */
+  static NavigableMap<String, Encoded> readAll(Disk disk) throws IOException {
+    List<String> names =
+        disk.listFiles().stream().filter(SEGMENT_NAME.asMatchPredicate()).sorted().toList();
+    NavigableMap<String, Encoded> headers = new TreeMap<>();
+    for (String name : names) {
+      byte[] bytes;
+      try (DiskFile file = disk.openFile(name)) {
+        bytes = file.read(0, BYTES + 1);
+      }
+      ByteReader body = Frames.decode(0, bytes, 0);
+      if (body != null) {
+        headers.put(name, new Encoded(checkVersion(body.readInt()), body));
+      } else if (name.equals(names.getLast()) && bytes.length <= BYTES) {
+        SegmentFiles.deleteDurably(disk, List.of(name));
+      } else {
+        throw new LogCorruptedException("log segment " + name + " has a corrupted header");
+      }
     }
-    int version = body.readInt();
-    if (version != FORMAT_VERSION) {
+    return headers;
+  }
+
+  private static int checkVersion(int version) {
+    if (version < 1 || version > FORMAT_VERSION) {
       throw new IllegalStateException(
-          "log format version is %d; this build reads version %d"
+          "log format version is %d; this build reads versions 1 to %d"
               .formatted(version, FORMAT_VERSION));
     }
-    long salt = body.readLong();
-    return new SegmentHeader(
-        LogIdentity.readFrom(body),
-        salt,
-        EntryId.readFrom(body),
-        body.readBoolean(),
-        HardState.readFrom(body));
+    return version;
   }
 }

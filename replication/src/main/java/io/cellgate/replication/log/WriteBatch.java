@@ -5,11 +5,11 @@ import io.cellgate.replication.LogEntry;
 import java.util.List;
 
 /**
- * One group commit. It replaces whatever the disk holds after {@code previous} by {@code entries}.
+ * One replica's part of a group commit. It replaces whatever the disk holds after {@code previous} by {@code entries}.
  *
  * @param base the entries through this one are no longer needed
  */
-public record WriteBatch(HardState state, EntryId base, EntryId previous, List<LogEntry> entries) {
+record WriteBatch(HardState state, EntryId base, EntryId previous, List<LogEntry> entries) {
   EntryId getLast() {
     return entries.isEmpty() ? previous : entries.getLast().getId();
   }

@@ -5,13 +5,15 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.replication.ReplicationEnvironment;
-import io.cellgate.replication.clock.ClockMonitor;
 import io.cellgate.replication.clock.ClockProbe;
+import io.cellgate.replication.clock.ClockProber;
 import io.cellgate.replication.consensus.RaftMessage;
 import io.cellgate.transport.Connection;
 import io.cellgate.transport.Message;
 import io.cellgate.transport.Service;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +28,6 @@ import org.slf4j.LoggerFactory;
 public final class PeerLinks {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerLinks.class);
   private static final int PROTOCOL_VERSION = 3;
-  private static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(2000);
   private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(25);
   private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(400);
 
@@ -62,14 +63,16 @@ public final class PeerLinks {
 
   private final ReplicationEnvironment environment;
   private final List<String> replicaIds;
-  private final ClockMonitor clockMonitor;
+  private final ClockProber prober;
+  private final List<Cancellable> probeRoutes = new ArrayList<>();
   private final Receiver receiver;
   private final @Nullable Connection[] established;
   private final List<ClosedPositionExchange.Recipient> recipients;
+  private boolean stopped;
 
   public PeerLinks(
-      ReplicationEnvironment environment, ClockMonitor clockMonitor, Receiver receiver) {
-    this.clockMonitor = clockMonitor;
+      ReplicationEnvironment environment, ClockProber prober, Receiver receiver) {
+    this.prober = prober;
     this.environment = environment;
     this.replicaIds = environment.getReplicaIds();
     this.receiver = receiver;
@@ -88,25 +91,31 @@ public final class PeerLinks {
     for (int replica = environment.getReplicaIndex() + 1; replica < replicaIds.size(); replica++) {
       connectToReplica(replica, MIN_BACKOFF_NANOS);
     }
-    probePeriodically();
+    for (int replica = 0; replica < replicaIds.size(); replica++) {
+      int peer = replica;
+      if (peer != environment.getReplicaIndex()) {
+        probeRoutes.add(
+            prober.addRoute(environment.getNodeId(peer), probe -> trySendProbe(peer, probe)));
+      }
+    }
   }
 
-  private void probePeriodically() {
-    probePeers();
-    environment.loop().schedule(PROBE_INTERVAL_NANOS, this::probePeriodically);
-  }
-
-  /** Asks each connected replica for a reading of its clock. */
-  public void probePeers() {
+  /** Closes the connections, and opens or accepts no more. */
+  public void stop() {
+    stopped = true;
+    probeRoutes.forEach(Cancellable::cancel);
     for (int replica = 0; replica < established.length; replica++) {
-      probePeer(replica);
+      Connection connection = established[replica];
+      established[replica] = null;
+      if (connection != null) {
+        connection.close();
+      }
     }
   }
 
-  private void probePeer(int replica) {
-    if (isConnected(replica)) {
-      send(replica, clockMonitor.createRequest(replicaIds.get(replica)));
-    }
+  private boolean trySendProbe(int replica, ClockProbe probe) {
+    send(replica, probe);
+    return isConnected(replica);
   }
 
   public boolean isConnected(int replica) {
@@ -139,6 +148,9 @@ public final class PeerLinks {
   }
 
   private void connectToReplica(int replica, long backoffNanos) {
+    if (stopped) {
+      return;
+    }
     Link link = new Link(replica, backoffNanos);
     link.open(environment.network().connect(replicaIds.get(replica), Service.REPLICATION, link));
   }
@@ -179,6 +191,10 @@ public final class PeerLinks {
     }
 
     private void establishConnection(Connection greeting, int version) {
+      if (stopped) {
+        greeting.close();
+        return;
+      }
       if (replica < 0 || version != PROTOCOL_VERSION) {
         LOGGER.warn(
             "Refusing {} with replication protocol {}: expected one of {} with protocol {}",
@@ -196,7 +212,7 @@ public final class PeerLinks {
       established[replica] = greeting;
       backoffNanos = MIN_BACKOFF_NANOS;
       // A reverted peer gets this evidence before any request for its vote.
-      probePeer(replica);
+      send(replica, prober.createRequest(environment.getNodeId(replica)));
     }
 
     private boolean isCurrent() {

@@ -11,9 +11,8 @@ import io.cellgate.replication.ReplicatedLog;
 import io.cellgate.replication.ReplicationOptions;
 import io.cellgate.replication.disk.FileSystemDisk;
 import io.cellgate.replication.log.EntryLog;
-import io.cellgate.replication.log.LogIdentity;
-import io.cellgate.replication.log.LogWriter;
-import io.cellgate.replication.log.SegmentedLog;
+import io.cellgate.replication.log.LogStore;
+import io.cellgate.replication.log.SharedLog;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -24,7 +23,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** One replica of five. A test supplies its messages, its time and its fsyncs. */
-final class ScriptedReplica implements ConsensusHost, ReplicatedLog.Listener, EventLoop {
+final class ScriptedReplica implements ConsensusHost, ReplicatedLog.Listener, EventLoop, LogStore.Owner {
   final EntryLog log;
   final LocalReplica replica;
   final Consensus consensus;
@@ -33,7 +32,7 @@ final class ScriptedReplica implements ConsensusHost, ReplicatedLog.Listener, Ev
   private record Sent(int recipient, RaftMessage message) {}
 
   private final List<Sent> sent = new ArrayList<>();
-  private final LogWriter writer;
+  private final LogStore store;
   private final RandomGenerator random;
   private long now;
 
@@ -43,11 +42,14 @@ final class ScriptedReplica implements ConsensusHost, ReplicatedLog.Listener, Ev
 
   ScriptedReplica(Path directory, int index, boolean verified) throws IOException {
     random = new SplittableRandom(directory.getFileName().toString().hashCode());
-    ReplicationOptions options = ReplicationOptions.DEFAULT;
-    SegmentedLog segments =
-        new SegmentedLog(new FileSystemDisk(directory), new LogIdentity(1, 0), 4096, 1);
-    log = new EntryLog(segments, options, EntryId.NONE, /* createCluster= */ true);
-    writer = new LogWriter(this, log, segments, new Counters(), () -> {});
+    ReplicationOptions options = ReplicationOptions.createDefault(1);
+    SharedLog sharedLog =
+        new SharedLog(
+            this, new FileSystemDisk(directory), 1, List.of(0), options, new Counters(), _ -> {});
+    sharedLog.recover(/* createCluster= */ true);
+    store = sharedLog.getStore(0);
+    log = new EntryLog(store, options, EntryId.NONE);
+    store.attach(log, this);
     PositionClock clock = new PositionClock(() -> 0, 0);
     replica = new LocalReplica(List.of("0", "1", "2", "3", "4"), index, log, clock, this, this);
     if (verified) {
@@ -62,7 +64,7 @@ final class ScriptedReplica implements ConsensusHost, ReplicatedLog.Listener, Ev
   }
 
   void syncLog() {
-    writer.flush();
+    store.flush();
     consensus.poll();
   }
 
@@ -129,12 +131,13 @@ final class ScriptedReplica implements ConsensusHost, ReplicatedLog.Listener, Ev
 
   @Override
   public void execute(Runnable task) {
-    throw new UnsupportedOperationException();
+    task.run();
   }
 
   @Override
   public Cancellable schedule(long delayNanos, Runnable task) {
-    throw new UnsupportedOperationException();
+    task.run();
+    return Cancellable.NONE;
   }
 
   @Override
@@ -144,6 +147,14 @@ final class ScriptedReplica implements ConsensusHost, ReplicatedLog.Listener, Ev
     } catch (Exception error) {
       throw new AssertionError(error);
     }
+  }
+
+  @Override
+  public void onDurable() {}
+
+  @Override
+  public long getNeededIndex() {
+    return Long.MAX_VALUE;
   }
 
   @Override

@@ -4,11 +4,9 @@ import io.cellgate.core.position.PositionClock;
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.node.Node;
 import io.cellgate.replication.LogCorruptedException;
-import io.cellgate.replication.RaftLog;
+import io.cellgate.replication.NodeReplication;
 import io.cellgate.replication.ReplicatedLog;
-import io.cellgate.replication.ReplicationEnvironment;
 import io.cellgate.replication.disk.Disk;
-import io.cellgate.replication.peer.ClosedPositionExchange;
 import io.cellgate.simulation.runtime.Machine;
 import io.cellgate.simulation.runtime.SimulatedDisk;
 import io.cellgate.simulation.runtime.SimulatedProcess;
@@ -93,7 +91,12 @@ public final class SimulatedNode extends Member {
             CounterProgram::decodeProgram,
             cluster.getConfig().nodeLimits(),
             cluster.getCounters());
-    ClosedPositionExchange closedPositions = new ClosedPositionExchange(cluster.getTopology());
+    NodeReplication replication =
+        NodeReplication.open(
+            new NodeReplication.Environment(
+                cluster.getTopology(), getMachine().getId(), process, clock, logDisk, recordDisk, cluster.getCounters()),
+            cluster.getConfig().replication(),
+            createCluster);
     for (HostedReplica replica : replicas) {
       ReplicaSpec spec = replica.getSpec();
       replica.recordStart(
@@ -101,22 +104,7 @@ public final class SimulatedNode extends Member {
           node.startReplica(
               spec,
               replica.getEngineFiles().open(process),
-              endpoint ->
-                  observeLog(
-                      spec,
-                      RaftLog.createFactory(
-                          new ReplicationEnvironment(
-                              cluster.getTopology(),
-                              spec,
-                              process,
-                              endpoint,
-                              clock,
-                              new PrefixedDisk(logDisk, spec.id() + "/"),
-                              new PrefixedDisk(recordDisk, spec.id() + "/"),
-                              closedPositions,
-                              cluster.getCounters()),
-                          cluster.getConfig().replication(),
-                          createCluster))));
+              endpoint -> observeLog(spec, replication.createLogFactory(spec, endpoint))));
     }
     startedProcess = process;
   }

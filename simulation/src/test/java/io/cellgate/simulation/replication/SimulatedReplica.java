@@ -4,14 +4,13 @@ import io.cellgate.core.position.PositionClock;
 import io.cellgate.core.runtime.Counters;
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.replication.LogCorruptedException;
-import io.cellgate.replication.RaftLog;
+import io.cellgate.replication.NodeReplication;
 import io.cellgate.replication.ReplicatedLog;
-import io.cellgate.replication.ReplicationEnvironment;
-import io.cellgate.replication.peer.ClosedPositionExchange;
 import io.cellgate.simulation.replication.ChecksumStateMachine.State;
 import io.cellgate.simulation.runtime.Machine;
 import io.cellgate.simulation.runtime.SimulatedDisk;
 import io.cellgate.simulation.runtime.SimulatedProcess;
+import io.cellgate.transport.Network;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -72,20 +71,20 @@ final class SimulatedReplica {
         new PositionClock(
             process::nanoTime, machine::readWallClock, shard.topology.getInitialPosition());
     counters = new Counters();
-    ReplicationEnvironment environment =
-        new ReplicationEnvironment(
+    NodeReplication.Environment environment =
+        new NodeReplication.Environment(
             shard.topology,
-            spec,
+            spec.nodeId(),
             process,
-            shard.network.attach(process),
             clock,
             disk.attach(process, this::recordSyncedPositions),
             rollbackRecord.attach(process, _ -> {}),
-            new ClosedPositionExchange(shard.topology),
             counters);
+    Network network = shard.network.attach(process);
     stateMachine = new ChecksumStateMachine(this, process, clock, shard.invariants);
     try {
-      log = stateMachine.start(RaftLog.createFactory(environment, shard.options, createCluster));
+      NodeReplication replication = NodeReplication.open(environment, shard.options, createCluster);
+      log = stateMachine.start(replication.createLogFactory(spec, network));
     } catch (LogCorruptedException exception) {
       handleException(process, exception);
     }

@@ -1,0 +1,147 @@
+package io.cellgate.replication;
+
+import io.cellgate.core.position.PositionClock;
+import io.cellgate.core.runtime.Counters;
+import io.cellgate.core.runtime.EventLoop;
+import io.cellgate.core.topology.ReplicaSpec;
+import io.cellgate.core.topology.Topology;
+import io.cellgate.replication.clock.ClockAlarm;
+import io.cellgate.replication.clock.ClockMonitor;
+import io.cellgate.replication.clock.ClockProber;
+import io.cellgate.replication.disk.Disk;
+import io.cellgate.replication.log.RollbackRecord;
+import io.cellgate.replication.log.SharedLog;
+import io.cellgate.replication.peer.ClosedPositionExchange;
+import io.cellgate.transport.Network;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** What all {@link RaftLog}s of a node share: the log, its rollback detection and the clocks. */
+public final class NodeReplication {
+  /**
+   * What a node's replication needs from its process.
+   *
+   * @param logDisk a directory that only the log uses
+   * @param rollbackRecordDisk a directory that outlives the process but not the boot (tmpfs), and
+   *     that is never backed up or restored; its age is measured on {@code loop}'s clock, which on
+   *     Linux is the same for all processes of a boot
+   */
+  public record Environment(
+      Topology topology,
+      String nodeId,
+      EventLoop loop,
+      PositionClock clock,
+      Disk logDisk,
+      Disk rollbackRecordDisk,
+      Counters counters) {}
+
+  final ReplicationOptions options;
+  final SharedLog log;
+  final RollbackRecord rollbackRecord;
+  final ClockMonitor clockMonitor;
+  final ClockProber prober;
+  private final Environment environment;
+  private final ClosedPositionExchange closedPositions;
+  private final Map<Integer, RaftLog> raftLogsByShard = new LinkedHashMap<>();
+
+  /**
+   * Reads the log, on the event loop.
+   *
+   * @param createCluster whether an empty disk is that of a new cluster, rather than a lost one; it
+   *     must be true only at a node's very first start
+   * @throws LogCorruptedException if the log is corrupted
+   */
+  public static NodeReplication open(
+      Environment environment, ReplicationOptions options, boolean createCluster) {
+    try {
+      NodeReplication replication = new NodeReplication(environment, options, createCluster);
+      replication.prober.probePeriodically();
+      return replication;
+    } catch (IOException error) {
+      throw new UncheckedIOException("cannot open the log of " + environment.nodeId(), error);
+    }
+  }
+
+  private NodeReplication(
+      Environment environment, ReplicationOptions options, boolean createCluster)
+      throws IOException {
+    this.environment = environment;
+    this.options = options;
+    EventLoop loop = environment.loop();
+    Topology topology = environment.topology();
+    closedPositions = new ClosedPositionExchange(topology);
+    List<Integer> shards =
+        topology.getHostedReplicas(environment.nodeId()).stream().map(ReplicaSpec::shard).toList();
+    rollbackRecord = new RollbackRecord(environment.rollbackRecordDisk());
+    log =
+        new SharedLog(
+            loop,
+            environment.logDisk(),
+            topology.getClusterId(),
+            shards,
+            options,
+            environment.counters(),
+            rollbackRecord::onFrame);
+    log.recover(createCluster);
+    // Before the monitor starts, which would take this jump for a suspension.
+    environment.clock().observe(log.getLastPosition());
+    clockMonitor =
+        new ClockMonitor(
+            loop, environment.clock(), rollbackRecord.verifyLog(loop.nanoTime()), this::onAlarm);
+    prober = new ClockProber(loop, clockMonitor);
+  }
+
+  /**
+   * Returns the factory of the log of the replica {@code spec}, which uses {@code network}. Its
+   * {@code start} throws {@link LogCorruptedException} if the state machine is older than the log.
+   */
+  public ReplicatedLog.Factory createLogFactory(ReplicaSpec spec, Network network) {
+    return (listener, snapshots, stored) -> {
+      ReplicationEnvironment replicaEnvironment =
+          new ReplicationEnvironment(
+              environment.topology(),
+              spec,
+              environment.loop(),
+              network,
+              environment.clock(),
+              closedPositions,
+              environment.counters());
+      // An alarm withdraws the verification of the replicas that have not started yet.
+      clockMonitor.checkClocks();
+      RaftLog raftLog = new RaftLog(this, replicaEnvironment, listener, snapshots, stored);
+      raftLogsByShard.put(spec.shard(), raftLog);
+      raftLog.start();
+      return raftLog;
+    };
+  }
+
+  /**
+   * Stops the log of the replica {@code spec} if it runs, and empties it: its next start finds an
+   * empty disk. After a crash it may instead find its old log, and is then unverified.
+   */
+  public void discardReplica(ReplicaSpec spec) {
+    RaftLog raftLog = raftLogsByShard.remove(spec.shard());
+    if (raftLog != null) {
+      raftLog.stop();
+    }
+    rollbackRecord.setVerified(spec.shard(), false);
+    rollbackRecord.update(environment.loop().nanoTime(), clockMonitor);
+    log.getStore(spec.shard()).discard();
+  }
+
+  private void onAlarm(ClockAlarm alarm) {
+    // A process that dies during the alarm must not hand its trust to the next.
+    rollbackRecord.clear();
+    raftLogsByShard.values().forEach(raftLog -> raftLog.onAlarm(alarm));
+    prober.probePeers();
+  }
+
+  /** Closes the files. The event loop and its blocking work must have stopped. */
+  public void close() throws IOException {
+    log.close();
+    rollbackRecord.closeFile();
+  }
+}

@@ -1,0 +1,147 @@
+package io.cellgate.replication.log;
+
+import io.cellgate.replication.EntryId;
+import io.cellgate.replication.LogCorruptedException;
+import io.cellgate.replication.LogEntry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * What the disk holds of one replica's log. Recovery and each later write apply the same records in
+ * the same order. Recovery starts in mid-history, so the entries have gaps until it ends.
+ */
+final class DurableLog {
+  static final long NO_ADDRESS = -1;
+
+  final ExtentIndex extents = new ExtentIndex();
+
+  /** Maps an index to the term that holds from there to the next key. */
+  private final NavigableMap<Long, Long> terms = new TreeMap<>();
+
+  private HardState state = HardState.EMPTY;
+  private long stateAddress = NO_ADDRESS;
+  private EntryId base = EntryId.NONE;
+  private EntryId last = EntryId.NONE;
+
+  /** Above this index, addresses ascend with indexes. */
+  private long maxCopiedIndex;
+
+  private long truncationCount;
+
+  void apply(LogRecord record, long address, int length) {
+    switch (record) {
+      case LogRecord.State update -> applyState(update, address);
+      case LogRecord.Entries added -> applyEntries(added, address, length);
+    }
+  }
+
+  private void applyState(LogRecord.State record, long address) {
+    state = record.state();
+    stateAddress = address;
+    base = record.base();
+    if (record.startsLog()) {
+      truncateFrom(0);
+    }
+    if (record.startsLog() || last.index() <= base.index()) {
+      last = base;
+    }
+    extents.replaceRange(0, base.index(), null);
+    terms.headMap(base.index()).clear();
+    terms.put(base.index(), base.term());
+  }
+
+  private void applyEntries(LogRecord.Entries record, long address, int length) {
+    long firstIndex = record.entries().getFirst().index();
+    EntryId lastAdded = record.entries().getLast().getId();
+    if (record.copied()) {
+      maxCopiedIndex = Math.max(maxCopiedIndex, lastAdded.index());
+    } else if (firstIndex <= last.index()) {
+      truncateFrom(firstIndex);
+    }
+    extents.replaceRange(
+        firstIndex, lastAdded.index(), new Extent(firstIndex, lastAdded.index(), address, length));
+    long term = firstIndex == last.index() + 1 ? last.term() : findTerm(firstIndex);
+    for (LogEntry entry : record.entries()) {
+      if (entry.term() != term) {
+        term = entry.term();
+        terms.put(entry.index(), term);
+      }
+    }
+    if (!record.copied() || lastAdded.index() > last.index()) {
+      last = lastAdded;
+    }
+  }
+
+  private long findTerm(long index) {
+    Map.Entry<Long, Long> start = terms.floorEntry(index);
+    return start == null ? -1 : start.getValue();
+  }
+
+  private void truncateFrom(long index) {
+    extents.replaceRange(index, Long.MAX_VALUE, null);
+    terms.tailMap(index, true).clear();
+    maxCopiedIndex = Math.min(maxCopiedIndex, index);
+    truncationCount++;
+  }
+
+  /** Throws {@link LogCorruptedException} unless recovery has found the state and every entry. */
+  void checkComplete(int shard) {
+    long index = base.index();
+    for (int slot = 0; slot < extents.getSize(); slot++) {
+      Extent extent = extents.get(slot);
+      if (extent.firstIndex() == index + 1) {
+        index = extent.lastIndex();
+      }
+    }
+    if (index != last.index() || (!isKnown() && index > 0)) {
+      throw new LogCorruptedException(
+          "the log of shard %d lacks its term or the entry after %d".formatted(shard, index));
+    }
+  }
+
+  /** Returns the extents that lie below {@code address}, in index order. */
+  List<Extent> listExtentsBelow(long address) {
+    List<Extent> found = new ArrayList<>();
+    for (int slot = 0; slot < extents.getSize(); slot++) {
+      Extent extent = extents.get(slot);
+      if (extent.address() < address) {
+        found.add(extent);
+      } else if (extent.firstIndex() > maxCopiedIndex) {
+        break;
+      }
+    }
+    return found;
+  }
+
+  boolean isKnown() {
+    return stateAddress != NO_ADDRESS;
+  }
+
+  HardState getState() {
+    return state;
+  }
+
+  long getStateAddress() {
+    return stateAddress;
+  }
+
+  EntryId getBase() {
+    return base;
+  }
+
+  EntryId getLast() {
+    return last;
+  }
+
+  NavigableMap<Long, Long> copyTerms() {
+    return new TreeMap<>(terms);
+  }
+
+  /** While this number is unchanged, no entry has been replaced. */
+  long getTruncationCount() {
+    return truncationCount;
+  }
+}

@@ -1,0 +1,41 @@
+package io.cellgate.replication.log;
+
+/**
+ * A node's budget for entries in memory. A replica may exceed its equal share until the node's
+ * total exceeds the budget.
+ */
+final class EntryCache {
+  /** How much more is cached while a state machine or a follower is about to read it. */
+  private static final int UNREAD_FACTOR = 8;
+
+  private final long budgetBytes;
+  private final long shareBytes;
+  private long totalBytes;
+
+  EntryCache(long budgetBytes, int replicaCount) {
+    this.budgetBytes = budgetBytes;
+    this.shareBytes = budgetBytes / replicaCount;
+  }
+
+  void addBytes(long bytes) {
+    totalBytes += bytes;
+  }
+
+  /** Returns how much a replica with {@code replicaBytes} should evict of what has been read. */
+  long getExcessBytes(long replicaBytes) {
+    return computeExcessBytes(replicaBytes, 1);
+  }
+
+  long getExcessUnreadBytes(long replicaBytes) {
+    return computeExcessBytes(replicaBytes, UNREAD_FACTOR);
+  }
+
+  private long computeExcessBytes(long replicaBytes, int factor) {
+    if (totalBytes <= factor * budgetBytes || replicaBytes <= factor * shareBytes) {
+      return 0;
+    }
+    // A quarter more than needed amortizes shifting the replica's list.
+    return Math.min(
+        totalBytes - factor * budgetBytes * 3 / 4, replicaBytes - factor * shareBytes * 3 / 4);
+  }
+}

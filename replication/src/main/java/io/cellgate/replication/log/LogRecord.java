@@ -1,0 +1,77 @@
+package io.cellgate.replication.log;
+
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.replication.EntryId;
+import io.cellgate.replication.LogEntry;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One change to one replica's log: {@code [kind][shard][fields][CRC:4]}. A record has a checksum of
+ * its own, so that it can be read without the other replicas' records of its frame.
+ */
+sealed interface LogRecord {
+  int STATE = 0;
+  int APPEND = 1;
+  int COPY = 2;
+
+  /** A node hosts at most one replica of a shard. */
+  int shard();
+
+  /**
+   * Sets the hard state, and releases the entries through {@code base}.
+   *
+   * @param startsLog whether the entries after {@code base} are void too
+   */
+  record State(int shard, HardState state, EntryId base, boolean startsLog) implements LogRecord {}
+
+  /**
+   * Consecutive entries. They replace the log from their first index on.
+   *
+   * @param copied whether they only move out of an old segment, and so replace nothing else
+   */
+  record Entries(int shard, List<LogEntry> entries, boolean copied) implements LogRecord {}
+
+  default void writeTo(ByteWriter writer) {
+    int start = writer.getSize();
+    switch (this) {
+      case State record -> {
+        record.state().writeTo(writer.writeByte(STATE).writeVarInt(shard()));
+        record.base().writeTo(writer.writeBoolean(record.startsLog()));
+      }
+      case Entries record ->
+          writer
+              .writeByte(record.copied() ? COPY : APPEND)
+              .writeVarInt(shard())
+              .writeList(record.entries(), LogEntry::writeTo);
+    }
+    writer.writeInt(Frames.computeChecksum(writer.getBuffer(), start, writer.getSize() - start));
+  }
+
+  /** Reads the next record of an intact frame. */
+  static LogRecord readFrom(ByteReader reader) {
+    int kind = reader.readByte();
+    int shard = reader.readVarInt();
+    LogRecord record;
+    if (kind == STATE) {
+      HardState state = HardState.readFrom(reader);
+      boolean startsLog = reader.readBoolean();
+      record = new State(shard, state, EntryId.readFrom(reader), startsLog);
+    } else {
+      record = new Entries(shard, reader.readList(LogEntry::readFrom), kind == COPY);
+    }
+    reader.skip(Integer.BYTES);
+    return record;
+  }
+
+  /** Returns the record of {@code length} bytes at {@code offset}, or null if it is not intact. */
+  static @Nullable LogRecord decode(byte[] bytes, int offset, int length) {
+    int bodyLength = length - Integer.BYTES;
+    boolean intact =
+        offset + length <= bytes.length
+            && new ByteReader(bytes, offset + bodyLength, Integer.BYTES).readInt()
+                == Frames.computeChecksum(bytes, offset, bodyLength);
+    return intact ? readFrom(new ByteReader(bytes, offset, length)) : null;
+  }
+}

@@ -1,0 +1,153 @@
+package io.cellgate.replication.log;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cellgate.core.runtime.Counters;
+import io.cellgate.core.runtime.EventLoop;
+import io.cellgate.replication.EntryId;
+import io.cellgate.replication.ReplicationOptions;
+import io.cellgate.replication.disk.Disk;
+import io.cellgate.replication.log.SegmentFiles.Frame;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.function.LongConsumer;
+
+/** The write-ahead log of all replicas of a node. Belongs to the event loop. */
+public final class SharedLog {
+  private final Disk disk;
+  private final long clusterId;
+  private final SegmentFiles files;
+  private final LogWriter writer;
+  private final LogPurger purger;
+  private final LongConsumer frameListener;
+  private final Map<Integer, LogStore> storesByShard = new LinkedHashMap<>();
+  private long minAddress;
+
+  /**
+   * Prepares the log of a node with one replica of each of {@code shards}.
+   *
+   * @param frameListener receives the id of each durable frame, recovered or new, in order
+   */
+  public SharedLog(
+      EventLoop loop,
+      Disk disk,
+      long clusterId,
+      List<Integer> shards,
+      ReplicationOptions options,
+      Counters counters,
+      LongConsumer frameListener) {
+    this.disk = disk;
+    this.clusterId = clusterId;
+    this.frameListener = frameListener;
+    files = new SegmentFiles(disk, clusterId, options.segmentBytes(), loop.getRandom().nextLong());
+    writer = new LogWriter(loop, files, counters, this::onWritten);
+    purger =
+        new LogPurger(
+            loop, files, writer, storesByShard.values(), options.retainedBytes(), counters);
+    EntryCache cache = new EntryCache(options.cachedBytes(), shards.size());
+    for (int shard : shards) {
+      storesByShard.put(shard, new LogStore(shard, files, writer, purger, cache));
+    }
+  }
+
+  /**
+   * Reads and checks the whole log, and converts one of format 1.
+   *
+   * @param createCluster whether a replica that the log does not know is new, rather than lost
+   */
+  public void recover(boolean createCluster) throws IOException {
+    NavigableMap<String, SegmentHeader.Encoded> headers = SegmentHeader.readAll(disk);
+    FormatOneLog oldLog = FormatOneLog.find(disk, headers);
+    if (oldLog != null) {
+      checkOwner(oldLog);
+    }
+    files.recover(headers, this::applyFrame);
+    files.prepareForAppends();
+    if (oldLog != null) {
+      convertLog(oldLog);
+    }
+    storesByShard.values().forEach(store -> store.durable.checkComplete(store.shard));
+    HardState initialState = new HardState(0, createCluster);
+    List<LogRecord> newReplicas =
+        storesByShard.values().stream()
+            .filter(store -> !store.durable.isKnown())
+            .<LogRecord>map(
+                store -> new LogRecord.State(store.shard, initialState, EntryId.NONE, true))
+            .toList();
+    if (!newReplicas.isEmpty()) {
+      applyFrame(files.append(minAddress, newReplicas));
+    }
+    writer.resumeAfter(minAddress);
+    purger.resumeAfter(minAddress);
+  }
+
+  private void checkOwner(FormatOneLog oldLog) {
+    if (oldLog.getClusterId() != clusterId) {
+      throw new IllegalStateException(
+          "the log belongs to cluster %016x, not to %016x"
+              .formatted(oldLog.getClusterId(), clusterId));
+    }
+    requireHosted(oldLog.getShard());
+  }
+
+  /** The replica's state is written last, so a log that knows the replica has all of its entries. */
+  private void convertLog(FormatOneLog oldLog) throws IOException {
+    LogStore store = getStore(oldLog.getShard());
+    if (!store.durable.isKnown()) {
+      // What an interrupted conversion left is written again.
+      files.deleteAll();
+      store.durable.apply(
+          new LogRecord.State(store.shard, HardState.EMPTY, EntryId.NONE, true),
+          DurableLog.NO_ADDRESS,
+          0);
+      oldLog.readRecords(records -> applyFrame(files.append(0, records)));
+    }
+    oldLog.deleteSegments();
+  }
+
+  private void applyFrame(Frame frame) {
+    for (int slot = 0; slot < frame.records().size(); slot++) {
+      LogRecord record = frame.records().get(slot);
+      long address = frame.addresses().get(slot);
+      int length = (int) (frame.addresses().get(slot + 1) - address);
+      requireHosted(record.shard()).durable.apply(record, address, length);
+    }
+    minAddress = frame.minAddress();
+    frameListener.accept(frame.id());
+  }
+
+  private LogStore requireHosted(int shard) {
+    LogStore store = storesByShard.get(shard);
+    if (store == null) {
+      throw new IllegalStateException(
+          "the log belongs to a replica of shard %d, which this node does not host"
+              .formatted(shard));
+    }
+    return store;
+  }
+
+  private void onWritten(Frame frame) {
+    applyFrame(frame);
+    purger.onFrame(frame.minAddress());
+  }
+
+  public LogStore getStore(int shard) {
+    return requireNonNull(storesByShard.get(shard), "shard");
+  }
+
+  /** Returns the highest position of any replica's last durable entry. */
+  public long getLastPosition() {
+    return storesByShard.values().stream()
+        .mapToLong(store -> store.durable.getLast().position())
+        .max()
+        .orElse(0);
+  }
+
+  /** Closes the files. The event loop and its blocking work must have stopped. */
+  public void close() throws IOException {
+    files.close();
+  }
+}
