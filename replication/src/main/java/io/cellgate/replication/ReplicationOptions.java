@@ -7,8 +7,10 @@ package io.cellgate.replication;
  * @param failbackDelayNanos how long a more preferred replica stays caught up before it becomes
  *     primary again
  * @param segmentBytes the size at which a log segment ends
- * @param retainedBytes log that the node keeps although its engines have flushed it, so that a short outage needs no snapshot
- * @param cachedBytes the node's newest entries that stay in memory; up to 8 times this until they are read
+ * @param retainedBytes log that the node keeps although its engines have flushed it, so that a
+ *     short outage needs no snapshot
+ * @param cachedBytes the node's newest entries that stay in memory; up to 8 times this until they
+ *     are read
  * @param messageBytes the entries of one message end once they reach this size
  * @param catchUpBytesPerSecond the rate at which a primary sends old entries and snapshots
  */
@@ -25,7 +27,7 @@ public record ReplicationOptions(
 
   /** Returns the defaults for a node that hosts {@code replicaCount} replicas. */
   public static ReplicationOptions createDefault(int replicaCount) {
-    long extraCount = replicaCount - 1;
+    long extraCount = replicaCount - 1L;
     return new ReplicationOptions(
         100_000_000L,
         20_000_000_000L,

@@ -58,7 +58,11 @@ public final class ClockMonitor {
    *
    * @param previous what the previous process of this boot left, if it was trusted
    */
-  public ClockMonitor(EventLoop loop, PositionClock clock, @Nullable ClockCheckpoint previous, Consumer<ClockAlarm> onAlarm) {
+  public ClockMonitor(
+      EventLoop loop,
+      PositionClock clock,
+      @Nullable ClockCheckpoint previous,
+      Consumer<ClockAlarm> onAlarm) {
     this.onAlarm = onAlarm;
     this.loop = loop;
     this.clock = clock;
@@ -89,7 +93,9 @@ public final class ClockMonitor {
     missedNanos = newMissedNanos;
     wallOffsetNanos = newWallOffsetNanos;
     if (stepNanos >= TOLERANCE_NANOS) {
-      raiseAlarm(Evidence.LOCAL_CLOCK, "the wall clock or the position clock stepped by " + stepNanos + " ns");
+      raiseAlarm(
+          Evidence.LOCAL_CLOCK,
+          "the wall clock or the position clock stepped by " + stepNanos + " ns");
     }
   }
 
@@ -116,7 +122,9 @@ public final class ClockMonitor {
     Peer peer = getPeer(peerId);
     Reading known = request.lastReading();
     if (known.clockId() == clockId && known.time() > peer.lastGivenTime) {
-      raiseAlarm(Evidence.PEER_MEMORY, peerId + " has a message that this process does not remember sending");
+      raiseAlarm(
+          Evidence.PEER_MEMORY,
+          peerId + " has a message that this process does not remember sending");
       peer.lastGivenTime = known.time();
     }
     peer.lastGivenTime = Math.max(peer.lastGivenTime, now);
@@ -125,7 +133,8 @@ public final class ClockMonitor {
 
   public void recordResponse(String peerId, Response response) {
     Peer peer = getPeer(peerId);
-    ClockSample sample = new ClockSample(response.reading(), response.requestTime(), loop.nanoTime());
+    ClockSample sample =
+        new ClockSample(response.reading(), response.requestTime(), loop.nanoTime());
     ClockSample latest = peer.latest;
     if (latest != null && sample.start() <= latest.start()) {
       return;

@@ -14,7 +14,9 @@ record Extent(long firstIndex, long lastIndex, long address, int length) {
         Math.max(firstIndex, minIndex), Math.min(lastIndex, maxIndex), address, length);
   }
 
-  /** Adds this extent's part of {@code stored} to {@code output}, or returns false if it has none. */
+  /**
+   * Adds this extent's part of {@code stored} to {@code output}, or returns false if it has none.
+   */
   boolean selectEntries(List<LogEntry> stored, List<LogEntry> output) {
     long storedIndex = stored.getFirst().index();
     return firstIndex >= storedIndex

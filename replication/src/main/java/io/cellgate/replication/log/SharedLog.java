@@ -93,7 +93,9 @@ public final class SharedLog {
     requireHosted(oldLog.getShard());
   }
 
-  /** The replica's state is written last, so a log that knows the replica has all of its entries. */
+  /**
+   * The replica's state is written last, so a log that knows the replica has all of its entries.
+   */
   private void convertLog(FormatOneLog oldLog) throws IOException {
     LogStore store = getStore(oldLog.getShard());
     if (!store.durable.isKnown()) {

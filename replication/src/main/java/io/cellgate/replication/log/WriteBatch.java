@@ -5,7 +5,8 @@ import io.cellgate.replication.LogEntry;
 import java.util.List;
 
 /**
- * One replica's part of a group commit. It replaces whatever the disk holds after {@code previous} by {@code entries}.
+ * One replica's part of a group commit. It replaces whatever the disk holds after {@code previous}
+ * by {@code entries}.
  *
  * @param base the entries through this one are no longer needed
  */

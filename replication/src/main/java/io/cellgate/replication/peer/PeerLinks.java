@@ -70,8 +70,7 @@ public final class PeerLinks {
   private final List<ClosedPositionExchange.Recipient> recipients;
   private boolean stopped;
 
-  public PeerLinks(
-      ReplicationEnvironment environment, ClockProber prober, Receiver receiver) {
+  public PeerLinks(ReplicationEnvironment environment, ClockProber prober, Receiver receiver) {
     this.prober = prober;
     this.environment = environment;
     this.replicaIds = environment.getReplicaIds();

@@ -23,7 +23,8 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** One replica of five. A test supplies its messages, its time and its fsyncs. */
-final class ScriptedReplica implements ConsensusHost, ReplicatedLog.Listener, EventLoop, LogStore.Owner {
+final class ScriptedReplica
+    implements ConsensusHost, ReplicatedLog.Listener, EventLoop, LogStore.Owner {
   final EntryLog log;
   final LocalReplica replica;
   final Consensus consensus;

@@ -8,13 +8,10 @@ import io.cellgate.core.topology.Topology;
 import io.cellgate.node.Node;
 import io.cellgate.node.NodeLimits;
 import io.cellgate.replication.LogCorruptedException;
-import io.cellgate.replication.RaftLog;
-import io.cellgate.replication.ReplicationEnvironment;
+import io.cellgate.replication.NodeReplication;
 import io.cellgate.replication.ReplicationOptions;
-import io.cellgate.replication.disk.Disk;
 import io.cellgate.replication.disk.DiskErrors;
 import io.cellgate.replication.disk.FileSystemDisk;
-import io.cellgate.replication.peer.ClosedPositionExchange;
 import io.cellgate.server.CommandException;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.DurableFiles;
@@ -35,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,6 +50,7 @@ public final class NodeProcess {
   private final DamagedState damagedState;
   private final PositionClock clock;
   private final EngineResources engineResources;
+  private @Nullable NodeReplication openReplication;
 
   private NodeProcess(ProcessContext context) {
     this.context = context;
@@ -112,6 +111,9 @@ public final class NodeProcess {
     damagedState.moveAside();
     loops.close();
     engines.forEach(Engine::close);
+    if (openReplication != null) {
+      openReplication.close();
+    }
     DurableFiles.deleteTree(stateDirectory);
   }
 
@@ -149,40 +151,35 @@ public final class NodeProcess {
                 limits,
                 context.counters()));
     List<ReplicaSpec> specs = topology.getHostedReplicas(nodeId);
-    ClosedPositionExchange closedPositions = new ClosedPositionExchange(topology);
+    DelayedDisk logDisk = new DelayedDisk(new FileSystemDisk(stateDirectory.resolve("log")));
+    NodeReplication.Environment environment =
+        new NodeReplication.Environment(
+            topology,
+            nodeId,
+            loop,
+            clock,
+            logDisk,
+            new FileSystemDisk(rollbackRecordDirectory),
+            context.counters());
     boolean createCluster = Files.exists(creationMarker);
-    List<DelayedDisk> logDisks = new ArrayList<>();
+    NodeReplication replication =
+        loop.callAndWait(() ->
+            NodeReplication.open(
+                environment, ReplicationOptions.createDefault(specs.size()), createCluster));
+    openReplication = replication;
     for (ReplicaSpec spec : specs) {
       Path directory = getReplicaDirectory(stateDirectory, spec);
-      DelayedDisk logDisk = new DelayedDisk(new FileSystemDisk(directory.resolve("log")));
-      logDisks.add(logDisk);
-      Disk rollbackRecord = new FileSystemDisk(getReplicaDirectory(rollbackRecordDirectory, spec));
       Engine engine = RocksEngine.open(directory.resolve("engine"), engineResources);
       engines.add(engine);
       loop.callAndWait(() ->
           node.startReplica(
-              spec,
-              engine,
-              endpoint ->
-                  RaftLog.createFactory(
-                      new ReplicationEnvironment(
-                          topology,
-                          spec,
-                          loop,
-                          endpoint,
-                          clock,
-                          logDisk,
-                          rollbackRecord,
-                          closedPositions,
-                          context.counters()),
-                      ReplicationOptions.DEFAULT,
-                      createCluster)));
+              spec, engine, endpoint -> replication.createLogFactory(spec, endpoint)));
     }
     // The log now records the creation. From here on, an empty disk is a lost one.
     DurableFiles.deleteTree(creationMarker);
     ProcessController controller =
         new ProcessController(
-            context, loop, new NodeServer(node, specs, logDisks), Map.of(loop, network));
+            context, loop, new NodeServer(node, specs, logDisk), Map.of(loop, network));
     Supervisor supervisor = new Supervisor(context, controller);
     supervisor.startListening(loop, network, Map.of());
     while (true) {

@@ -13,8 +13,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /** A {@link Node} under admin control. {@code specs} are all its replicas, running or not. */
-record NodeServer(Node node, List<ReplicaSpec> specs, List<DelayedDisk> logDisks)
-    implements Server {
+record NodeServer(Node node, List<ReplicaSpec> specs, DelayedDisk logDisk) implements Server {
   /** Bounds the time for which a status request occupies the event loop at once. */
   private static final int REPLICAS_PER_SLICE = 64;
 

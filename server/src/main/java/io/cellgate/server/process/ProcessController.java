@@ -110,7 +110,7 @@ final class ProcessController {
     loop.execute(() -> server.setLag(lagNanos, faults.lagNanosById()));
     if (server instanceof NodeServer node) {
       long syncDelayNanos = faults.syncDelayNanosById().getOrDefault(context.process().id(), 0L);
-      node.logDisks().forEach(disk -> disk.setSyncDelay(syncDelayNanos));
+      node.logDisk().setSyncDelay(syncDelayNanos);
     }
   }
 

@@ -94,7 +94,13 @@ public final class SimulatedNode extends Member {
     NodeReplication replication =
         NodeReplication.open(
             new NodeReplication.Environment(
-                cluster.getTopology(), getMachine().getId(), process, clock, logDisk, recordDisk, cluster.getCounters()),
+                cluster.getTopology(),
+                getMachine().getId(),
+                process,
+                clock,
+                logDisk,
+                recordDisk,
+                cluster.getCounters()),
             cluster.getConfig().replication(),
             createCluster);
     for (HostedReplica replica : replicas) {

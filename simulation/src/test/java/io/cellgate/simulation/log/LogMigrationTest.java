@@ -42,7 +42,8 @@ final class LogMigrationTest {
     node.assertEntries(0, 2, 101, 150);
     node.assertEntries(0, 3, 151, 180);
     node.assertEntries(0, 4, 181, lastIndex);
-    assertThat(node.listSegments().getFirst()).isGreaterThan("%016d.log".formatted(OLD_SEGMENT_COUNT));
+    assertThat(node.listSegments().getFirst())
+        .isGreaterThan("%016d.log".formatted(OLD_SEGMENT_COUNT));
   }
 
   /** Returns whether the start finished within {@code operationCount} disk operations. */
