@@ -65,7 +65,8 @@ def main() -> None:
     parser.add_argument("--minutes-after", type=float, default=10)
     options = parser.parse_args()
     row_count = json.loads((options.output / "load.json").read_text())["row_count"]
-    shard_count = len({node["shard"] for node in json.loads(options.config.read_text())["nodes"]})
+    topology = json.loads(options.config.read_text())
+    shard_count = len({replica["shard"] for replica in topology.get("replicas", topology["nodes"])})
     export_seconds = row_count * ROW_BYTES / shard_count / DEFAULT_RATE_BYTES
 
     threading.Thread(target=sample_nodes, args=[options], daemon=True).start()

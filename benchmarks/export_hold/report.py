@@ -67,17 +67,22 @@ def load_samples(database: duckdb.DuckDBPyConnection, output_directory: Path) ->
         sample = json.loads(line)
         for node in sample["status"]["nodes"]:
             metrics = sample["metrics"][node["id"]]
+            replicas = node["process"]["server"]["replicas"].values()
             byte_counts = [
                 metrics["process_resident_memory_bytes"],
                 metrics["cellgate_heap_after_gc_bytes"],
-                metrics["cellgate_node_history_bytes"],
-                sum(cut["retained_bytes"] for cut in node["process"]["server"]["node"]["frozen_cuts"]),
+                sum(replica["history_bytes"] for replica in replicas),
+                sum(cut["retained_bytes"] for replica in replicas for cut in replica["frozen_cuts"]),
             ]
-            page_count = metrics.get("cellgate_node_export_pages_total", 0)
+            primary_page_count = sum(
+                metrics.get(f'cellgate_node_replica_export_pages_total{{shard="{replica["shard"]}"}}', 0)
+                for replica in sample["status"]["replicas"]
+                if replica["node"] == node["id"] and replica["role"] == "primary"
+            )
             database.execute(
                 "INSERT INTO samples VALUES (?, ?, ?, ?, ?, ?)",
                 [sample["time"], *(count / MEBIBYTE for count in byte_counts)]
-                + [page_count * metrics["cellgate_node_primary"]],
+                + [primary_page_count],
             )
 
 
