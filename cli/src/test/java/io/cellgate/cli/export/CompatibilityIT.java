@@ -132,6 +132,27 @@ class CompatibilityIT {
   }
 
   @Test
+  void storedColumnsKeepUnicode14WeightsAndNewColumnsGetUnicode9() throws SQLException {
+    String definition = queryRows(stored, "SHOW CREATE TABLE key_text").getFirst();
+    assertThat(definition).contains("COLLATE=utf8mb4_uca1400_nopad_ai_ci");
+    execute(
+        stored,
+        definition.substring(definition.indexOf("CREATE")).replace("key_text", "old_weights"),
+        "CREATE TABLE new_weights (k VARCHAR(20) PRIMARY KEY)",
+        "ALTER TABLE old_weights ADD v VARCHAR(20) COLLATE utf8mb4_0900_ai_ci");
+    // U+1DF6 is an accent since Unicode 10.
+    String accented = "'a\u1DF6'";
+    execute(
+        stored,
+        "INSERT INTO old_weights VALUES (" + accented + ", 'a')",
+        "INSERT INTO new_weights VALUES (" + accented + ")");
+    assertThat(queryRows(stored, "SELECT k = v FROM old_weights WHERE k = 'a'")).containsExactly("0");
+    assertThat(queryRows(stored, "SELECT k FROM new_weights WHERE k = 'a'")).isEmpty();
+    assertThatThrownBy(() -> queryRows(stored, "SELECT 1 FROM old_weights JOIN new_weights USING (k)"))
+        .isInstanceOfSatisfying(SQLException.class, e -> assertThat(e.getErrorCode()).isEqualTo(1235));
+  }
+
+  @Test
   void generatedIdsAreNotReused() throws SQLException {
     execute(stored, "INSERT INTO generated_ids (note) VALUES ('d')");
     assertThat(queryRows(stored, "SELECT note FROM generated_ids WHERE id > 3"))

@@ -18,4 +18,7 @@ public record TypeName(
     List<String> members,
     boolean unsigned,
     @Nullable String characterSet,
-    @Nullable String collation) {}
+    @Nullable String collation) {
+  /** The {@code collation} of a type with the attribute BINARY: that of its character set. */
+  public static final String BINARY_ATTRIBUTE = "BINARY attribute";
+}

@@ -103,6 +103,9 @@ final class ColumnBuilder {
   private static Collation resolveCollation(
       @Nullable String characterSet, @Nullable String collation, Collation inherited) {
     Collation implied = characterSet == null ? inherited : Collation.forCharacterSet(characterSet);
+    if (TypeName.BINARY_ATTRIBUTE.equals(collation)) {
+      return implied == Collation.BINARY ? implied : Collation.forName(implied.getCharacterSet() + "_bin");
+    }
     return collation == null ? implied : Collation.forName(collation);
   }
 
@@ -193,7 +196,7 @@ final class ColumnBuilder {
         type.kind() == previous.kind()
             && type.scale() == previous.scale()
             && type.unsigned() == previous.unsigned()
-            && type.collation() == previous.collation();
+            && type.collation().includes(previous.collation());
     // BINARY values are padded to the column's length, and an ENUM key is the member's index.
     return sameEncoding
         && (type.kind() == TypeKind.BINARY

@@ -12,13 +12,10 @@ import io.cellgate.sql.type.TypeKind;
 import io.cellgate.sql.type.TypeNames;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Turns syntax into typed expressions. What it does not implement is error 1235. */
 public final class Binder {
-  private static final Map<String, Long> MAX_CODE_POINTS =
-      Map.of("ascii", 0x7FL, "utf8", 0xFFFFL, "utf8mb3", 0xFFFFL);
   private static final Constant DEFAULT_ESCAPE = Constant.of("\\");
 
   private final Scope scope;
@@ -269,12 +266,6 @@ public final class Binder {
     Coercions.checkConvertible(operand.type(), type);
     if (isString) {
       operand = coercions.convert(operand, SqlType.ofString(type.collation()));
-      Long maxCodePoint = MAX_CODE_POINTS.get(String.valueOf(name.characterSet()));
-      if (maxCodePoint != null) {
-        operand =
-            Call.of(
-                Operator.REQUIRE_CODE_POINTS, operand.type(), operand, Constant.of(maxCodePoint));
-      }
     } else if (type.kind() == TypeKind.JSON
         && operand.type().getFamily() != TypeFamily.STRING
         && operand.type().kind() != TypeKind.NULL) {

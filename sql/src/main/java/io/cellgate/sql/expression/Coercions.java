@@ -30,7 +30,7 @@ final class Coercions {
                   && (type.unsigned() || !isUnsignedBigint(source));
           case STRING, BYTES ->
               source.getFamily() == type.getFamily()
-                  && source.collation() == type.collation()
+                  && type.collation().includes(source.collation())
                   && !source.equals(SqlType.HEXADECIMAL);
           case DECIMAL, FLOATING_POINT, DATETIME, TIME -> source.kind() == type.kind();
         };

@@ -1,5 +1,6 @@
 package io.cellgate.sql.expression;
 
+import java.util.EnumSet;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.type.Collation;
 import io.cellgate.sql.type.SqlType;
@@ -67,9 +68,16 @@ final class CollationResolution {
     if (left == right) {
       return left;
     }
+    if (left.getMaxCharacterBytes() != right.getMaxCharacterBytes()) {
+      return left.getMaxCharacterBytes() > right.getMaxCharacterBytes() ? left : right;
+    }
     String names = left.getName() + " and " + right.getName();
     if (derivation == Derivation.EXPLICIT) {
       throw SqlError.COLLATION_MISMATCH.toException("Illegal mix of collations " + names);
+    }
+    if (EnumSet.of(left, right).equals(EnumSet.of(Collation.AI_CI_0900, Collation.AI_CI_1400))) {
+      // Both were declared as utf8mb4_0900_ai_ci, so this is MySQL's result.
+      return Collation.AI_CI_0900;
     }
     if (left.isCaseSensitive() == right.isCaseSensitive()) {
       throw SqlError.unsupported("mixing the collations " + names + "; add COLLATE");

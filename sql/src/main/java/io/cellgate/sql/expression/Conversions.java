@@ -123,6 +123,11 @@ final class Conversions {
       throw SqlError.unsupported(
           "converting bytes that are not UTF-8 to text: " + Assignment.quote(value));
     }
+    if (!target.collation().hasCharacters(string)) {
+      throw SqlError.unsupported(
+          "converting %s to %s, which lacks some of its characters"
+              .formatted(Assignment.quote(string), target.collation().getCharacterSet()));
+    }
     return target.kind() == TypeKind.JSON ? JsonText.normalize(string) : string;
   }
 

@@ -97,7 +97,6 @@ public enum Operator {
   UPPER(acceptBytes(CaseMapping::mapCase)),
   LOWER(acceptBytes(CaseMapping::mapCase)),
   /** A string, and the highest code point that it may have. */
-  REQUIRE_CODE_POINTS(propagateNull(StringFunctions::requireCodePoints)),
   SUBSTRING(acceptBytes(StringFunctions::getSubstring)),
   LEFT(acceptBytes((_, values) -> StringFunctions.getPrefix((String) values[0], (Long) values[1]))),
   RIGHT(

@@ -56,17 +56,6 @@ final class StringFunctions {
     return text.codePointCount(0, text.length());
   }
 
-  /** MySQL replaces the characters that a smaller character set lacks, which is refused. */
-  static Object requireCodePoints(Call call, Object[] values) {
-    if (((String) values[0]).codePoints().anyMatch(codePoint -> codePoint > (Long) values[1])) {
-      throw SqlError.unsupported(
-          "converting "
-              + Assignment.quote(values[0])
-              + " to a character set that lacks its characters");
-    }
-    return values[0];
-  }
-
   static Object getSubstring(Call call, Object[] values) {
     String text = (String) values[0];
     long position = (Long) values[1];

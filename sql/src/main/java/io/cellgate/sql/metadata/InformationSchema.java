@@ -125,7 +125,9 @@ final class InformationSchema {
 
   static MetadataTable describeCharacterSets() {
     return new MetadataTable("CHARACTER_SET_NAME DEFAULT_COLLATE_NAME DESCRIPTION #MAXLEN")
+        .addRow("ascii", Collation.ASCII_GENERAL_CI.getName(), "US ASCII", 1)
         .addRow("binary", Collation.BINARY.getName(), "Binary pseudo charset", 1)
+        .addRow("utf8mb3", Collation.UTF8MB3_GENERAL_CI.getName(), "UTF-8 Unicode", 3)
         .addRow("utf8mb4", Collation.DEFAULT.getName(), "UTF-8 Unicode", 4);
   }
 

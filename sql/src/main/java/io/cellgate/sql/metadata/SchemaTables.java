@@ -18,7 +18,6 @@ final class SchemaTables {
   static final String CATALOG_NAME = "def";
   static final String ENGINE = "InnoDB";
 
-  private static final int MAX_BYTES_PER_CHARACTER = 4;
 
   private SchemaTables() {}
 
@@ -77,7 +76,7 @@ final class SchemaTables {
         boolean hasLength = type.getFamily().isStringOrBytes() && type.kind() != TypeKind.JSON;
         boolean collated = CreateStatements.isCollated(type);
         long bytesPerCharacter =
-            collated && type.kind() != TypeKind.TEXT ? MAX_BYTES_PER_CHARACTER : 1;
+            collated && type.kind() != TypeKind.TEXT ? type.collation().getMaxCharacterBytes() : 1;
         result.addRow(
             CATALOG_NAME,
             table.database(),

@@ -81,7 +81,7 @@ final class TypeParser {
         members,
         unsigned,
         characterSet,
-        tokens.accept("BINARY") ? "utf8mb4_bin" : null);
+        tokens.accept("BINARY") ? TypeName.BINARY_ATTRIBUTE : null);
   }
 
   private String parseName(Set<String> validNames) {

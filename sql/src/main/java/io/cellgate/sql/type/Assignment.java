@@ -1,5 +1,6 @@
 package io.cellgate.sql.type;
 
+import java.util.stream.Collectors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -53,7 +54,7 @@ public final class Assignment {
       case TINYINT, SMALLINT, MEDIUMINT, INT, BIGINT -> convertToInteger(type, value, columnName);
       case DECIMAL -> convertToDecimal(type, value, columnName);
       case FLOAT, DOUBLE -> convertToFloatingPoint(type, value, columnName);
-      case CHAR, VARCHAR, TEXT -> fitString(type, decodeText(value, columnName), columnName);
+      case CHAR, VARCHAR, TEXT -> fitString(type, convertToText(type.collation(), value, columnName), columnName);
       case BINARY, VARBINARY, BLOB -> fitBytes(type, TextFormat.toBytes(value), columnName);
       case JSON -> convertToJson(value, columnName);
       case ENUM -> convertToEnum(type, value, columnName);
@@ -163,7 +164,8 @@ public final class Assignment {
     }
     boolean isFloat = type.kind() == TypeKind.FLOAT;
     double maximum = isFloat ? Float.MAX_VALUE : Double.MAX_VALUE;
-    double number = Numbers.toDecimal(value).doubleValue();
+    double number =
+        Numbers.toDecimal(value).doubleValue();
     if (Math.abs(number) > maximum) {
       raiseOutOfRange(columnName);
       number = Math.copySign(maximum, number);
@@ -174,6 +176,21 @@ public final class Assignment {
   private static boolean isMalformedNumber(Object value) {
     return (value instanceof String || value instanceof byte[])
         && !Numbers.isNumber(TextFormat.toText(value));
+  }
+
+  /** A character that the character set lacks becomes a question mark, and ends a binary string. */
+  private static String convertToText(Collation collation, Object value, String columnName) {
+    String text = decodeText(value, columnName);
+    if (collation.hasCharacters(text)) {
+      return text;
+    }
+    int end = (int) text.codePoints().takeWhile(collation::hasCharacter).count();
+    raiseIncorrectValue("string", escapeBytes(UTF_8.encode(text.substring(end))), columnName);
+    return value instanceof String
+        ? text.codePoints()
+            .mapToObj(codePoint -> Character.toString(collation.hasCharacter(codePoint) ? codePoint : '?'))
+            .collect(Collectors.joining())
+        : text.substring(0, end);
   }
 
   /** Bytes that are not UTF-8 end the text. */

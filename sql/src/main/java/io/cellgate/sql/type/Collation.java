@@ -4,7 +4,6 @@ import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.sql.SqlError;
 import java.util.Arrays;
 import java.util.Locale;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,15 +12,21 @@ import org.jspecify.annotations.Nullable;
  */
 public enum Collation {
   BINARY("binary", 63, false),
-  AI_CI_0900("utf8mb4_0900_ai_ci", 255, false),
+  /** What the first release stored as utf8mb4_0900_ai_ci. The name and number are MariaDB's. */
+  AI_CI_1400("utf8mb4_uca1400_nopad_ai_ci", 2308, false),
   GENERAL_CI("utf8mb4_general_ci", 45, true),
   UNICODE_CI("utf8mb4_unicode_ci", 224, true),
   BIN("utf8mb4_bin", 46, true),
-  BIN_0900("utf8mb4_0900_bin", 309, false);
+  BIN_0900("utf8mb4_0900_bin", 309, false),
+  AI_CI_0900("utf8mb4_0900_ai_ci", 255, false),
+  UTF8MB3_GENERAL_CI("utf8mb3_general_ci", 33, true),
+  UTF8MB3_UNICODE_CI("utf8mb3_unicode_ci", 192, true),
+  UTF8MB3_BIN("utf8mb3_bin", 83, true),
+  ASCII_GENERAL_CI("ascii_general_ci", 11, true),
+  ASCII_BIN("ascii_bin", 65, true);
 
   public static final Collation DEFAULT = AI_CI_0900;
 
-  private static final Pattern ALIAS_PREFIX = Pattern.compile("^(utf8|utf8mb3|ascii)_");
   private static final int MAX_ONE_BYTE_WEIGHT = 0x7F;
   private static final int MAX_TWO_BYTE_WEIGHT = 0x3FFF;
   private static final int PADDING_THEN_LOWER = 1;
@@ -38,9 +43,9 @@ public enum Collation {
     this.padsSpaces = padsSpaces;
   }
 
-  /** Returns the named collation. Those of utf8mb3 and ascii map to their utf8mb4 supersets. */
+  /** Returns the named collation. */
   public static Collation forName(String name) {
-    String canonical = ALIAS_PREFIX.matcher(name.toLowerCase(Locale.ROOT)).replaceFirst("utf8mb4_");
+    String canonical = name.toLowerCase(Locale.ROOT).replaceFirst("^utf8_", "utf8mb3_");
     for (Collation collation : values()) {
       if (collation.sqlName.equals(canonical)) {
         return collation;
@@ -55,7 +60,8 @@ public enum Collation {
   public static Collation forCharacterSet(String characterSet) {
     return switch (characterSet.toLowerCase(Locale.ROOT)) {
       case "utf8mb4" -> DEFAULT;
-      case "utf8", "utf8mb3", "ascii" -> GENERAL_CI;
+      case "utf8", "utf8mb3" -> UTF8MB3_GENERAL_CI;
+      case "ascii" -> ASCII_GENERAL_CI;
       case "binary" -> BINARY;
       default ->
           throw SqlError.UNKNOWN_CHARACTER_SET.toException(
@@ -68,7 +74,41 @@ public enum Collation {
   }
 
   public String getCharacterSet() {
-    return this == BINARY ? "binary" : "utf8mb4";
+    return this == BINARY ? sqlName : sqlName.substring(0, sqlName.indexOf('_'));
+  }
+
+  /** Returns the utf8mb4 collation that gives the same keys to the characters of this one. */
+  public Collation getSuperset() {
+    return switch (this) {
+      case UTF8MB3_GENERAL_CI, ASCII_GENERAL_CI -> GENERAL_CI;
+      case UTF8MB3_UNICODE_CI -> UNICODE_CI;
+      case UTF8MB3_BIN, ASCII_BIN -> BIN;
+      default -> this;
+    };
+  }
+
+  /** Returns whether every string of {@code other} is one of this collation, with the same key. */
+  public boolean includes(Collation other) {
+    return getSuperset() == other.getSuperset()
+        && getMaxCharacterBytes() >= other.getMaxCharacterBytes();
+  }
+
+  public int getMaxCharacterBytes() {
+    return switch (this) {
+      case BINARY, ASCII_GENERAL_CI, ASCII_BIN -> 1;
+      case UTF8MB3_GENERAL_CI, UTF8MB3_UNICODE_CI, UTF8MB3_BIN -> 3;
+      default -> 4;
+    };
+  }
+
+  /** Returns whether the character set has {@code codePoint}. */
+  public boolean hasCharacter(int codePoint) {
+    return getSuperset() == this
+        || codePoint <= (getMaxCharacterBytes() == 1 ? Byte.MAX_VALUE : Character.MAX_VALUE);
+  }
+
+  public boolean hasCharacters(String text) {
+    return getSuperset() == this || text.codePoints().allMatch(this::hasCharacter);
   }
 
   /** Returns MySQL's number for this collation. */
@@ -156,10 +196,11 @@ public enum Collation {
   /** Returns null if the weight of a character is its code point. */
   private @Nullable WeightTable getTable() {
     return switch (this) {
-      case AI_CI_0900 -> WeightTable.Uca1400.TABLE;
-      case GENERAL_CI -> WeightTable.General.TABLE;
-      case UNICODE_CI -> WeightTable.Uca400.TABLE;
-      case BINARY, BIN, BIN_0900 -> null;
+      case AI_CI_0900 -> WeightTable.Uca900.TABLE;
+      case AI_CI_1400 -> WeightTable.Uca1400.TABLE;
+      case GENERAL_CI, UTF8MB3_GENERAL_CI, ASCII_GENERAL_CI -> WeightTable.General.TABLE;
+      case UNICODE_CI, UTF8MB3_UNICODE_CI -> WeightTable.Uca400.TABLE;
+      case BINARY, BIN, BIN_0900, UTF8MB3_BIN, ASCII_BIN -> null;
     };
   }
 }

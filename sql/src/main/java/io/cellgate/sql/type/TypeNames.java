@@ -68,7 +68,7 @@ public final class TypeNames {
               resolveVariableString(arguments, collation);
           case "varbinary" -> resolveVariableString(arguments, Collation.BINARY);
           case "tinytext", "text", "mediumtext", "longtext" ->
-              resolveLongString(name, 4L * first, collation);
+              resolveLongString(name, (long) collation.getMaxCharacterBytes() * first, collation);
           case "tinyblob", "blob", "mediumblob", "longblob" ->
               resolveLongString(name, first, Collation.BINARY);
           case "json" -> SqlType.JSON;
@@ -153,6 +153,10 @@ public final class TypeNames {
     List<String> values = declaredValues.stream().map(Assignment::trimTrailingSpaces).toList();
     Set<String> seen = new TreeSet<>(collation::compare);
     for (String value : values) {
+      if (!collation.hasCharacters(value)) {
+        throw SqlError.unsupported(
+            "the ENUM member '%s' in %s".formatted(value, collation.getCharacterSet()));
+      }
       if (!seen.add(value)) {
         throw SqlError.DUPLICATE_ENUM_VALUE.toException("Duplicated value '" + value + "' in ENUM");
       }

@@ -56,6 +56,12 @@ final class WeightTable {
   }
 
   // One holder class per table, so that each loads on first use.
+  static final class Uca900 {
+    static final WeightTable TABLE = new WeightTable("uca900");
+
+    private Uca900() {}
+  }
+
   static final class Uca1400 {
     static final WeightTable TABLE = new WeightTable("uca1400");
 

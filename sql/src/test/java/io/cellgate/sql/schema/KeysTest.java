@@ -106,7 +106,7 @@ class KeysTest {
   @Property(tries = 10_000, seed = "5")
   void likeRangeHoldsEveryStringWithThePrefix(@ForAll long seed, @ForAll Collation collation) {
     RandomValues random = new RandomValues(seed);
-    SqlType type = SqlType.ofString(collation);
+    SqlType type = SqlType.ofString(collation.getSuperset());
     String start = (String) random.nextOperand(SqlType.STRING);
     ByteWriter key = new ByteWriter().writeRaw(PREFIX);
     Keys.appendValue(
@@ -150,9 +150,10 @@ class KeysTest {
     assertThat(
             Stream.of(Collation.values())
                 .skip(1)
+.filter(collation -> collation.getSuperset() == collation)
                 .map(collation ->
                     encodeValue(SqlType.ofString(collation), allCharacters).hashCode()))
-        .containsExactly(1679852738, 942667762, 470335068, -769200052, 210943944);
+        .containsExactly(1679852738, 942667762, 470335068, -769200052, 210943944, 1004669617);
   }
 
   private static String encodeValue(SqlType type, Object value) {

@@ -30,7 +30,7 @@ final class RandomValues {
   }
 
   SqlType nextType() {
-    Collation collation = chooseValue(List.of(Collation.values()));
+    Collation collation = chooseValue(List.of(Collation.values())).getSuperset();
     int precision = 1 + nextInt(SqlType.MAX_PRECISION);
     return switch (nextInt(6)) {
       case 0 ->

@@ -1,5 +1,6 @@
 package io.cellgate.sql.schema;
 
+import io.cellgate.sql.type.Collation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.sql.type.SqlType;
@@ -48,11 +49,11 @@ class ShardHashTest {
             List.of(
                 getShard(SqlType.BIGINT, 1L),
                 getShard(SqlType.BIGINT, -42L),
-                getShard(SqlType.STRING, "buyer"),
+                getShard(SqlType.ofString(Collation.AI_CI_1400), "buyer"),getShard(SqlType.ofString(Collation.AI_CI_0900), "buyer"),
                 getShard(SqlType.BYTES, new byte[] {1, 2}),
                 getShard(SqlType.ofDecimal(1), new BigDecimal("1.5")),
                 getShard(SqlType.DATE, LocalDate.of(2024, 2, 29))))
-        .containsExactly(86, 116, 185, 203, 217, 8);
+        .containsExactly(86, 116, 185, 39, 203, 217, 8);
   }
 
   private static int getShard(SqlType type, Object value) {

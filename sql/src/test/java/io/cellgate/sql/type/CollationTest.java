@@ -34,7 +34,7 @@ class CollationTest {
 
   @Test
   void unknownCollationIsRefused() {
-    assertThat(Collation.forName("UTF8_general_ci")).isEqualTo(Collation.GENERAL_CI);
+    assertThat(Collation.forName("UTF8_general_ci")).isEqualTo(Collation.UTF8MB3_GENERAL_CI);
     assertThatThrownBy(() -> Collation.forName("latin1_swedish_ci"))
         .hasMessageContaining("Unknown collation: 'latin1_swedish_ci'");
   }
