@@ -7,6 +7,8 @@ import io.cellgate.cli.harness.ProtocolClient;
 import io.cellgate.cli.harness.TestCluster;
 import io.cellgate.cli.local.LocalCluster;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,7 +50,10 @@ class DifferentialIT {
     List<String> mismatches =
         reports.stream().flatMap(report -> report.mismatches().stream()).toList();
     int statementCount = reports.stream().mapToInt(DifferentialRun.Report::statementCount).sum();
-    int refusedCount = reports.stream().mapToInt(DifferentialRun.Report::refusedCount).sum();
+    List<String> refusals = reports.stream().flatMap(report -> report.refusals().stream()).toList();
+    int refusedCount = refusals.size();
+    Files.write(Path.of("target/differential-mismatches.txt"), mismatches);
+    Files.write(Path.of("target/differential-refusals.txt"), refusals);
     System.out.printf(
         "%d statements: %d refused as unsupported, %d equal errors, %d mismatches%n",
         statementCount,

@@ -15,12 +15,13 @@ final class DifferentialRun {
   private final ProtocolClient mysql;
   private final List<String> definitions = new ArrayList<>();
   private final List<String> mismatches = new ArrayList<>();
+  private final List<String> refusals = new ArrayList<>();
   private int statementCount;
   private int errorCount;
-  private int refusedCount;
 
   /** Statements are counted once; {@code errorCount} is that of equal errors on both servers. */
-  record Report(int statementCount, int errorCount, int refusedCount, List<String> mismatches) {}
+  record Report(
+      int statementCount, int errorCount, List<String> refusals, List<String> mismatches) {}
 
   DifferentialRun(long seed, ProtocolClient cellgate, ProtocolClient mysql) {
     this.seed = seed;
@@ -47,7 +48,7 @@ final class DifferentialRun {
       }
     }
     defineSchema("DROP DATABASE " + database);
-    return new Report(statementCount, errorCount, refusedCount, mismatches);
+    return new Report(statementCount, errorCount, refusals, mismatches);
   }
 
   private List<Table> createTables() {
@@ -84,7 +85,7 @@ final class DifferentialRun {
             : ClientRequest.ofText(statement.sql());
     Outcome actual = Outcome.execute(cellgate, request, statement.kind());
     if (actual.isRefused()) {
-      refusedCount++;
+      refusals.add(actual.message());
     } else if (checkAgreement(
             request.toString(), actual, Outcome.execute(mysql, request, statement.kind()))
         && actual.errorCode() != 0) {

@@ -146,10 +146,13 @@ class CompatibilityIT {
         stored,
         "INSERT INTO old_weights VALUES (" + accented + ", 'a')",
         "INSERT INTO new_weights VALUES (" + accented + ")");
-    assertThat(queryRows(stored, "SELECT k = v FROM old_weights WHERE k = 'a'")).containsExactly("0");
+    assertThat(queryRows(stored, "SELECT k = v FROM old_weights WHERE k = 'a'"))
+        .containsExactly("0");
     assertThat(queryRows(stored, "SELECT k FROM new_weights WHERE k = 'a'")).isEmpty();
-    assertThatThrownBy(() -> queryRows(stored, "SELECT 1 FROM old_weights JOIN new_weights USING (k)"))
-        .isInstanceOfSatisfying(SQLException.class, e -> assertThat(e.getErrorCode()).isEqualTo(1235));
+    assertThatThrownBy(
+            () -> queryRows(stored, "SELECT 1 FROM old_weights JOIN new_weights USING (k)"))
+        .isInstanceOfSatisfying(
+            SQLException.class, e -> assertThat(e.getErrorCode()).isEqualTo(1235));
   }
 
   @Test

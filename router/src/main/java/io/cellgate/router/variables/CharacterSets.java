@@ -62,7 +62,9 @@ final class CharacterSets {
   }
 
   static Collation getCollation(String name) {
-    return name.equals(LATIN1_COLLATION) ? Collation.GENERAL_CI : Collation.forName(name).getSuperset();
+    return name.equals(LATIN1_COLLATION)
+        ? Collation.GENERAL_CI
+        : Collation.forName(name).getSuperset();
   }
 
   /** Returns null for a {@code characterSet} that is UTF-8, or that asks for no conversion. */

@@ -104,7 +104,9 @@ final class ColumnBuilder {
       @Nullable String characterSet, @Nullable String collation, Collation inherited) {
     Collation implied = characterSet == null ? inherited : Collation.forCharacterSet(characterSet);
     if (TypeName.BINARY_ATTRIBUTE.equals(collation)) {
-      return implied == Collation.BINARY ? implied : Collation.forName(implied.getCharacterSet() + "_bin");
+      return implied == Collation.BINARY
+          ? implied
+          : Collation.forName(implied.getCharacterSet() + "_bin");
     }
     return collation == null ? implied : Collation.forName(collation);
   }

@@ -1,8 +1,8 @@
 package io.cellgate.sql.catalog;
 
-import io.cellgate.sql.SqlError;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.sql.SqlError;
 import io.cellgate.sql.type.Collation;
 
 /** A database. {@code collation} is the default for its new tables. */

@@ -33,7 +33,10 @@ final class CaseMapping {
       return values[0];
     }
     Collation collation = call.type().collation();
-    boolean is0900 = collation == Collation.AI_CI_0900 || collation == Collation.AI_CI_1400 || collation == Collation.BIN_0900;
+    boolean is0900 =
+        collation == Collation.AI_CI_0900
+            || collation == Collation.AI_CI_1400
+            || collation == Collation.BIN_0900;
     boolean toUpper = call.operator() == Operator.UPPER;
     int[] codePoints =
         ((String) values[0])

@@ -1,10 +1,10 @@
 package io.cellgate.sql.expression;
 
-import java.util.EnumSet;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.type.Collation;
 import io.cellgate.sql.type.SqlType;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.function.BinaryOperator;
 import java.util.stream.IntStream;

@@ -201,7 +201,8 @@ public final class ParameterInference {
       case DECIMAL -> DECIMAL;
       case FLOATING_POINT -> SqlType.DOUBLE;
       case NULL -> SqlType.STRING;
-      case STRING -> type.kind() == TypeKind.JSON ? type : SqlType.ofString(type.collation().getSuperset());
+      case STRING ->
+          type.kind() == TypeKind.JSON ? type : SqlType.ofString(type.collation().getSuperset());
       case BYTES -> SqlType.BYTES;
       case DATETIME -> type.kind() == TypeKind.DATE ? SqlType.DATE : Coercions.PRECISE_DATETIME;
       case TIME -> Coercions.PRECISE_TIME;

@@ -18,7 +18,6 @@ final class SchemaTables {
   static final String CATALOG_NAME = "def";
   static final String ENGINE = "InnoDB";
 
-
   private SchemaTables() {}
 
   /** Row counts and sizes would need a read of every shard, so they are 0. */

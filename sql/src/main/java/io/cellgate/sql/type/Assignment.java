@@ -1,6 +1,5 @@
 package io.cellgate.sql.type;
 
-import java.util.stream.Collectors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -17,6 +16,7 @@ import java.time.LocalDateTime;
 import java.time.temporal.Temporal;
 import java.util.Arrays;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +54,8 @@ public final class Assignment {
       case TINYINT, SMALLINT, MEDIUMINT, INT, BIGINT -> convertToInteger(type, value, columnName);
       case DECIMAL -> convertToDecimal(type, value, columnName);
       case FLOAT, DOUBLE -> convertToFloatingPoint(type, value, columnName);
-      case CHAR, VARCHAR, TEXT -> fitString(type, convertToText(type.collation(), value, columnName), columnName);
+      case CHAR, VARCHAR, TEXT ->
+          fitString(type, convertToText(type.collation(), value, columnName), columnName);
       case BINARY, VARBINARY, BLOB -> fitBytes(type, TextFormat.toBytes(value), columnName);
       case JSON -> convertToJson(value, columnName);
       case ENUM -> convertToEnum(type, value, columnName);
@@ -164,8 +165,7 @@ public final class Assignment {
     }
     boolean isFloat = type.kind() == TypeKind.FLOAT;
     double maximum = isFloat ? Float.MAX_VALUE : Double.MAX_VALUE;
-    double number =
-        Numbers.toDecimal(value).doubleValue();
+    double number = Numbers.toDecimal(value).doubleValue();
     if (Math.abs(number) > maximum) {
       raiseOutOfRange(columnName);
       number = Math.copySign(maximum, number);
@@ -188,7 +188,8 @@ public final class Assignment {
     raiseIncorrectValue("string", escapeBytes(UTF_8.encode(text.substring(end))), columnName);
     return value instanceof String
         ? text.codePoints()
-            .mapToObj(codePoint -> Character.toString(collation.hasCharacter(codePoint) ? codePoint : '?'))
+            .mapToObj(codePoint ->
+                Character.toString(collation.hasCharacter(codePoint) ? codePoint : '?'))
             .collect(Collectors.joining())
         : text.substring(0, end);
   }

@@ -150,7 +150,7 @@ class KeysTest {
     assertThat(
             Stream.of(Collation.values())
                 .skip(1)
-.filter(collation -> collation.getSuperset() == collation)
+                .filter(collation -> collation.getSuperset() == collation)
                 .map(collation ->
                     encodeValue(SqlType.ofString(collation), allCharacters).hashCode()))
         .containsExactly(1679852738, 942667762, 470335068, -769200052, 210943944, 1004669617);

@@ -1,8 +1,8 @@
 package io.cellgate.sql.schema;
 
-import io.cellgate.sql.type.Collation;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.sql.type.Collation;
 import io.cellgate.sql.type.SqlType;
 import io.cellgate.sql.type.TypeKind;
 import java.math.BigDecimal;
@@ -49,7 +49,8 @@ class ShardHashTest {
             List.of(
                 getShard(SqlType.BIGINT, 1L),
                 getShard(SqlType.BIGINT, -42L),
-                getShard(SqlType.ofString(Collation.AI_CI_1400), "buyer"),getShard(SqlType.ofString(Collation.AI_CI_0900), "buyer"),
+                getShard(SqlType.ofString(Collation.AI_CI_1400), "buyer"),
+                getShard(SqlType.ofString(Collation.AI_CI_0900), "buyer"),
                 getShard(SqlType.BYTES, new byte[] {1, 2}),
                 getShard(SqlType.ofDecimal(1), new BigDecimal("1.5")),
                 getShard(SqlType.DATE, LocalDate.of(2024, 2, 29))))
