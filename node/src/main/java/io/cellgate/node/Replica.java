@@ -105,6 +105,7 @@ public final class Replica {
             state,
             scope.openAccount(node.budgets().history()),
             node.programs(),
+            node.primaryQueue(),
             limits,
             node.counters());
     RetainedSnapshots retainedSnapshots = new RetainedSnapshots(context, engine);

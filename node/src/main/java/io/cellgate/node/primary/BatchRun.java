@@ -1,5 +1,7 @@
 package io.cellgate.node.primary;
 
+import io.cellgate.core.shard.ShardRequest;
+import io.cellgate.core.shard.SplittableProgram;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cellgate.core.error.ClusterError;
@@ -37,6 +39,7 @@ final class BatchRun {
   private long snapshot;
   private @Nullable LockRequest awaitedLock;
   private int lockWaitCount;
+  private @Nullable SplitPage split;
   private Cancellable wakeup = Cancellable.NONE;
   private Cancellable timer = Cancellable.NONE;
 
@@ -61,6 +64,10 @@ final class BatchRun {
     transaction.setStatement(request.statement(), context.log().getCommitted().position());
     transaction.discardReadsFrom(request.batch());
     transaction.discardWritesFrom(Math.min(request.batch(), request.firstDiscardedBatch()));
+    if (request.works().size() == 1) {
+      SplittableProgram program = context.programs().findSplittable(request.works().getFirst());
+      split = program == null ? null : new SplitPage(program, request.works().getFirst());
+    }
     runBatch();
   }
 
@@ -83,6 +90,7 @@ final class BatchRun {
 
   private void runBatch() {
     stopWaiting();
+    discardParts();
     if (!call.connection().isWritable() && term.hasRecentLargeResult()) {
       scheduleRetry(
           ClusterError.OVERLOADED, "has more replies for this router than the network carries");
@@ -160,7 +168,8 @@ final class BatchRun {
     List<Page> pages = new ArrayList<>(request.works().size());
     DatabaseException error = null;
     for (int index = 0; index < request.works().size() && error == null; index++) {
-      Reply result = context.programs().run(request.works().get(index), view);
+      ShardRequest work = split == null ? request.works().get(index) : split.getNextPart();
+      Reply result = context.programs().run(work, view);
       term.recordResult(result);
       if (result instanceof Reply.Rows rows) {
         pages.add(rows.page());
@@ -172,8 +181,55 @@ final class BatchRun {
       snapshot = view.getRequiredSnapshot();
       return true;
     }
-    completeBatch(view, pages, error);
+    if (split != null && error == null) {
+      completePart(split, view, pages.getFirst());
+    } else {
+      completeBatch(view, pages, error);
+    }
     return false;
+  }
+
+  private void completePart(SplitPage parts, TransactionView view, Page part) {
+    Page page = parts.addPart(view, part);
+    if (parts.isComplete()) {
+      completeBatch(view, List.of(page), null);
+    } else {
+      view.keepWrites(request.batch());
+      context.primaryQueue().enqueue(context.loop().guardTask(() -> runNextPart(parts)));
+    }
+  }
+
+  /** On any obstacle the page starts again in one piece, so splitting changes no outcome. */
+  private void runNextPart(SplitPage parts) {
+    if (!equals(transaction.running)) {
+      return;
+    }
+    TransactionView view = new TransactionView(context, term, transaction);
+    Page part = tryRunPart(parts.getNextPart(), view);
+    if (part == null) {
+      runBatch();
+    } else {
+      completePart(parts, view, part);
+    }
+  }
+
+  private @Nullable Page tryRunPart(ShardRequest work, TransactionView view) {
+    try {
+      return snapshot >= context.state().getVersions().getFloorPosition()
+              && context.programs().run(work, view) instanceof Reply.Rows rows
+              && view.getRequiredSnapshot() <= snapshot
+          ? rows.page()
+          : null;
+    } catch (Suspension _) {
+      return null;
+    }
+  }
+
+  private void discardParts() {
+    if (split != null && !split.getViews().isEmpty()) {
+      transaction.discardWritesFrom(request.batch());
+      split = null;
+    }
   }
 
   private void completeBatch(
@@ -198,7 +254,8 @@ final class BatchRun {
       pollForQuorum();
       return;
     }
-    view.keepReads(request.batch());
+    List<TransactionView> views = split == null || error != null ? List.of(view) : split.getViews();
+    views.forEach(partView -> partView.keepReads(request.batch()));
     stopBatch();
     Reply reply =
         new Reply.Executed(
@@ -206,7 +263,7 @@ final class BatchRun {
             error,
             snapshot,
             ends ? snapshot : validator.findValidPosition(request.batch()),
-            view.hasUnlockedReads(),
+            views.stream().anyMatch(TransactionView::hasUnlockedReads),
             transaction.hasLocks(),
             transaction.hasWrites());
     if (ends) {
@@ -220,6 +277,7 @@ final class BatchRun {
   }
 
   private void failBatch(DatabaseException error) {
+    discardParts();
     stopBatch();
     // Without the lease check, this reply confirms nothing.
     call.reply(

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * journal/locking.md.
  */
 final class LockTable {
-  static final int MAX_RELEASES_PER_STEP = 4096;
+  static final int MAX_RELEASES_PER_STEP = 1024;
 
   /** A waiter that already has a weaker lock on the key goes first, since the rest wait for it. */
   private record Waiter(

@@ -16,5 +16,6 @@ public record NodeContext(
     ShardState state,
     MemoryBudget.Account historyMemory,
     ProgramRunner programs,
+    SliceQueue primaryQueue,
     NodeLimits limits,
     Counters counters) {}

@@ -1,5 +1,7 @@
 package io.cellgate.node.service;
 
+import org.jspecify.annotations.Nullable;
+import io.cellgate.core.shard.SplittableProgram;
 import io.cellgate.core.codec.ByteKey;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.error.ClusterError;
@@ -49,6 +51,16 @@ public final class ProgramRunner {
       LOGGER.error("A shard program failed", e);
       return new Reply.Failed(
           ClusterError.INTERNAL, "Internal error on shard " + work.shard() + ": " + e);
+    }
+  }
+
+  /** Returns the program of {@code work}, or null if it cannot be split. */
+  public @Nullable SplittableProgram findSplittable(ShardRequest work) {
+    try {
+      return getProgram(work.program()) instanceof SplittableProgram program ? program : null;
+    } catch (RuntimeException _) {
+      // Running it reports the error.
+      return null;
     }
   }
 

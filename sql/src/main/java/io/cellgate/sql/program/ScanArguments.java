@@ -22,6 +22,15 @@ public record ScanArguments(
     return writer.toByteArray();
   }
 
+  /** Returns the encoded {@code arguments} with their limit on keys divided by {@code divisor}. */
+  static byte[] divideKeyLimit(byte[] arguments, int divisor) {
+    ByteReader reader = new ByteReader(arguments);
+    return new ByteWriter(arguments.length)
+        .writeVarInt(Math.ceilDiv(reader.readVarInt(), divisor))
+        .writeRaw(arguments, reader.getOffset(), reader.getRemaining())
+        .toByteArray();
+  }
+
   static ScanArguments decode(byte[] arguments) {
     ByteReader reader = new ByteReader(arguments);
     return new ScanArguments(
