@@ -40,6 +40,7 @@ public final class Node {
   private final Multiplexer multiplexer;
   private final NodeResources resources;
   private final Map<String, Multiplexer.Endpoint> endpointsById = new HashMap<>();
+  private boolean draining;
   private BiConsumer<ReplicaSpec, EngineCorruptedException> corruptionHandler =
       (_, error) -> {
         throw error;
@@ -86,6 +87,7 @@ public final class Node {
             resources.loop(), resources.budgets(), error -> corruptionHandler.accept(spec, error));
     Replica replica =
         new Replica(resources, scope, spec, endpoint, engine, createLogFactory.apply(endpoint));
+    replica.setDraining(draining);
     replicasById.put(spec.id(), replica);
     endpointsById.put(spec.id(), endpoint);
     return replica;
@@ -106,6 +108,12 @@ public final class Node {
   public void stopReplica(String id, Runnable onStopped) {
     requireNonNull(replicasById.remove(id), id).stop(onStopped);
     requireNonNull(endpointsById.remove(id), id).close();
+  }
+
+  /** See {@link Replica#setDraining}. It also applies to replicas that start later. */
+  public void setDraining(boolean newDraining) {
+    draining = newDraining;
+    replicasById.values().forEach(replica -> replica.setDraining(newDraining));
   }
 
   /** Returns the running replicas by id, in the order in which they started. */

@@ -42,13 +42,14 @@ class CorruptedFileIT {
       NodeDisks.corruptFile(disks.listLogSegments(ID).getFirst(), 0.3);
       assertRebuilt(cluster, rows);
 
+      Path engine = new DataDirectory(cluster.getConfig(), ID).getPath().resolve("state/engine");
       // Rows reach the engine after the history's 7 s, and a table file at the next flush.
       Waiting.waitUntil(
           "a table file holds rows",
           Duration.ofMinutes(3),
-          () -> findLargestTableFile(cluster).toFile().length() > 100_000);
+          () -> findLargestTableFile(engine).toFile().length() > 100_000);
       cluster.kill(ID);
-      NodeDisks.corruptFile(findLargestTableFile(cluster), 0.3);
+      NodeDisks.corruptFile(findLargestTableFile(engine), 0.3);
       assertRebuilt(cluster, rows);
 
       cluster.kill(ID);
@@ -57,6 +58,57 @@ class CorruptedFileIT {
       makeUnreadable(directory.resolve("state/engine/ACTIVE"));
       assertRebuilt(cluster, rows);
     }
+  }
+
+  @Test
+  void corruptedEngineIsRebuiltWhileItsNodeKeepsServing() throws Exception {
+    try (TestCluster cluster = TestCluster.start(4)) {
+      List<String> rows = insertRows(cluster);
+      // A site's only replica of a shard gets all of that site's reads.
+      List<ClusterStatus.Replica> replicas = cluster.getStatus().getReplicas(1);
+      ClusterStatus.Replica victim =
+          replicas.stream()
+              .filter(replica ->
+                  replicas.stream().filter(other -> other.site().equals(replica.site())).count()
+                      == 1)
+              .findFirst()
+              .orElseThrow();
+      Path nodeDirectory = new DataDirectory(cluster.getConfig(), victim.node()).getPath();
+      Path engine = nodeDirectory.resolve("state/replicas/" + victim.id() + "/engine");
+      Waiting.waitUntil(
+          "a table file holds rows",
+          Duration.ofMinutes(3),
+          () -> findLargestTableFile(engine).toFile().length() > 50_000);
+      Long pid = cluster.getStatus().getNode(victim.node()).pid();
+
+      NodeDisks.corruptFile(findLargestTableFile(engine), 0.3);
+      assertOnlyReplicaRebuilt(cluster, victim, rows);
+      assertThat(cluster.getStatus().getNode(victim.node()).pid()).isEqualTo(pid);
+
+      cluster.kill(victim.node());
+      makeUnreadable(engine.resolve("ACTIVE"));
+      cluster.startStopped();
+      cluster.waitUntilServing();
+      assertOnlyReplicaRebuilt(cluster, victim, rows);
+      assertThat(engine.resolveSibling("damaged")).isDirectory();
+      assertThat(nodeDirectory.resolve("damaged")).doesNotExist();
+    }
+  }
+
+  private static void assertOnlyReplicaRebuilt(
+      TestCluster cluster, ClusterStatus.Replica victim, List<String> rows) {
+    List<List<String>> answers = new ArrayList<>();
+    Waiting.waitUntil(
+        "the rebuilt replica serves reads",
+        () -> {
+          answers.add(readRows(cluster, victim.site()));
+          ClusterStatus status = cluster.getStatus();
+          // A replica that starts again counts its reads from 0.
+          return status.getNode(victim.node()).process().counters().get("node_rebuilds_total") == 1
+              && status.findProblems().isEmpty()
+              && status.getReplica(victim.id()).readsServed() > 0;
+        });
+    assertThat(answers).allMatch(rows::equals);
   }
 
   /** Reading the start of this file fails with EIO, because no process maps address 0. */
@@ -100,7 +152,7 @@ class CorruptedFileIT {
     Waiting.waitUntil(
         "the replica finds the corruption",
         () -> {
-          answers.add(readRows(cluster));
+          answers.add(readRows(cluster, "c"));
           return getReplica(cluster).process().counters().get("node_rebuilds_total") == 1;
         });
     assertThat(answers).allMatch(rows::equals);
@@ -110,11 +162,11 @@ class CorruptedFileIT {
   private static boolean readFromReplica(TestCluster cluster, List<String> rows)
       throws SQLException {
     long readCount = getReplica(cluster).readsServed();
-    return readRows(cluster).equals(rows) && getReplica(cluster).readsServed() > readCount + 1;
+    return readRows(cluster, "c").equals(rows) && getReplica(cluster).readsServed() > readCount + 1;
   }
 
-  private static List<String> readRows(TestCluster cluster) throws SQLException {
-    try (Connection connection = cluster.connect("c")) {
+  private static List<String> readRows(TestCluster cluster, String site) throws SQLException {
+    try (Connection connection = cluster.connect(site)) {
       return Statements.queryRows(
           connection,
           "SELECT id, body FROM documents ORDER BY id",
@@ -127,9 +179,8 @@ class CorruptedFileIT {
   }
 
   /** Asks the manifest, because a restart discards a file whose flush was interrupted. */
-  private static Path findLargestTableFile(TestCluster cluster)
-      throws IOException, RocksDBException {
-    Path engine = new DataDirectory(cluster.getConfig(), ID).getPath().resolve("state/engine");
+  private static Path findLargestTableFile(Path engine) throws IOException, RocksDBException {
+
     Path directory = engine.resolve(Files.readAllLines(engine.resolve("ACTIVE")).getLast());
     try (RocksDB database = RocksDB.openReadOnly(directory.toString())) {
       LiveFileMetaData file =

@@ -1,13 +1,13 @@
 package io.cellgate.node.primary;
 
-import io.cellgate.core.shard.ShardRequest;
-import io.cellgate.core.shard.SplittableProgram;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.shard.Page;
+import io.cellgate.core.shard.ShardRequest;
+import io.cellgate.core.shard.SplittableProgram;
 import io.cellgate.node.service.Call;
 import io.cellgate.node.service.NodeContext;
 import io.cellgate.node.state.Suspension;

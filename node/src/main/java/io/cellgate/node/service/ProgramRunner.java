@@ -1,7 +1,5 @@
 package io.cellgate.node.service;
 
-import org.jspecify.annotations.Nullable;
-import io.cellgate.core.shard.SplittableProgram;
 import io.cellgate.core.codec.ByteKey;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.error.ClusterError;
@@ -10,10 +8,12 @@ import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardProgram;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.ShardView;
+import io.cellgate.core.shard.SplittableProgram;
 import io.cellgate.node.state.Suspension;
 import io.cellgate.storage.EngineCorruptedException;
 import io.cellgate.transport.protocol.Reply;
 import java.util.LinkedHashMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

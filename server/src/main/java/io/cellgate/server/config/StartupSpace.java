@@ -3,6 +3,7 @@ package io.cellgate.server.config;
 import io.cellgate.server.CommandException;
 import io.cellgate.storage.RocksEngine;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
@@ -31,19 +32,20 @@ public final class StartupSpace {
   }
 
   /**
-   * On a full disk, deletes the retained snapshots of the closed engine in {@code engineDirectory},
-   * which other replicas also hold. Throws {@link CommandException} if the disk is still full.
+   * On a full disk, deletes the retained snapshots of the closed engines in {@code
+   * engineDirectories}, which other replicas also hold. Throws {@link CommandException} if the disk
+   * is still full.
    */
-  public void reclaimOrFail(Path engineDirectory) {
+  public void reclaimOrFail(List<Path> engineDirectories) {
     if (findShortage().isEmpty()) {
       return;
     }
-    RocksEngine.deleteCheckpoints(engineDirectory);
+    engineDirectories.forEach(RocksEngine::deleteCheckpoints);
     Optional<String> shortage = findShortage();
     if (shortage.isPresent()) {
       throw new CommandException(shortage.get());
     }
-    LOGGER.warn("The disk was full, so the retained snapshots in {} were deleted", engineDirectory);
+    LOGGER.warn("The disk was full, so the retained snapshots in {} were deleted", directory);
   }
 
   /** Describes the lack of space, if there is one. */

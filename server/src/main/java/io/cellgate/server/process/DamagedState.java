@@ -9,9 +9,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a replica's corrupted log and engine in the directory {@code damaged}. If a disk fault
- * strikes several replicas, these are the only copies, so only a verified replica's data replaces
- * them.
+ * Keeps a node's corrupted state, or one replica's engine, in the sibling directory {@code
+ * damaged}. If a disk fault strikes several replicas, these are the only copies, so only a verified
+ * replica's data replaces them.
  */
 final class DamagedState {
   private static final Logger LOGGER = LoggerFactory.getLogger(DamagedState.class);

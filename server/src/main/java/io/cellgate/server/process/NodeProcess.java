@@ -1,5 +1,6 @@
 package io.cellgate.server.process;
 
+import static io.cellgate.server.process.ReplicaStarter.MAX_REBUILD_COUNT;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.position.PositionClock;
@@ -17,17 +18,13 @@ import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.DurableFiles;
 import io.cellgate.server.config.StartupSpace;
 import io.cellgate.sql.program.ProgramDecoder;
-import io.cellgate.storage.Engine;
 import io.cellgate.storage.EngineCorruptedException;
-import io.cellgate.storage.EngineResources;
-import io.cellgate.storage.RocksEngine;
 import io.cellgate.transport.netty.EventLoops;
 import io.cellgate.transport.netty.NettyEventLoop;
 import io.cellgate.transport.netty.NettyNetwork;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
@@ -40,35 +37,32 @@ import org.slf4j.LoggerFactory;
 public final class NodeProcess {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeProcess.class);
 
-  /** Damage that keeps returning is a failing disk, which a rebuild does not repair. */
-  private static final int MAX_REBUILD_COUNT = 3;
-
   private final ProcessContext context;
   private final Path stateDirectory;
-  private final Path engineDirectory;
+  private final List<ReplicaSpec> specs;
   private final Path creationMarker;
   private final DamagedState damagedState;
   private final PositionClock clock;
-  private final EngineResources engineResources;
+
   private @Nullable NodeReplication openReplication;
 
   private NodeProcess(ProcessContext context) {
     this.context = context;
     this.stateDirectory = context.directory().getPath().resolve("state");
-    this.engineDirectory = stateDirectory.resolve("engine");
+    this.specs = context.config().getTopology().getHostedReplicas(context.process().id());
     this.creationMarker = context.directory().getCreationMarker();
     this.damagedState = new DamagedState(stateDirectory);
     this.clock = context.createClock();
-    this.engineResources =
-        new EngineResources(
-            (long) context.config().getSettings().nodeCacheMebibytes() << 20,
-            context.config().getTopology().getHostedReplicas(context.process().id()).size());
   }
 
   /** Runs the node {@code id} until the process is stopped. */
   public static void run(ClusterConfig config, String id) throws IOException, InterruptedException {
     NodeProcess process = new NodeProcess(ProcessContext.open(config, id, "node"));
-    new StartupSpace(process.context.directory().getPath()).reclaimOrFail(process.engineDirectory);
+    new StartupSpace(process.context.directory().getPath())
+        .reclaimOrFail(
+            process.specs.stream()
+                .map(spec -> NodeEngines.getDirectory(process.stateDirectory, spec))
+                .toList());
     for (int rebuildCount = 0; rebuildCount <= MAX_REBUILD_COUNT; rebuildCount++) {
       process.runUntilCorrupted();
     }
@@ -94,7 +88,11 @@ public final class NodeProcess {
                 ProcessContext.haltProcess(error);
               }
             });
-    List<Engine> engines = new ArrayList<>();
+    NodeEngines engines =
+        new NodeEngines(
+            stateDirectory,
+            specs,
+            (long) context.config().getSettings().nodeCacheMebibytes() << 20);
     Throwable cause;
     try {
       cause = serveUntilCorrupted(loops.getLoops().getFirst(), engines, corruption);
@@ -104,24 +102,19 @@ public final class NodeProcess {
       }
       cause = e;
     }
-    LOGGER.error("Rebuilding this replica from its peers, because its data is corrupted", cause);
+    LOGGER.error(
+        "Rebuilding all replicas of this node from their peers, because its data is corrupted",
+        cause);
     context.counters().getCounter("node_rebuilds_total").increment();
     DurableFiles.deleteTree(creationMarker);
     // Before anything is closed, so that a crash cannot leave a log without its engine.
     damagedState.moveAside();
     loops.close();
-    engines.forEach(Engine::close);
+    engines.close();
     if (openReplication != null) {
       openReplication.close();
     }
     DurableFiles.deleteTree(stateDirectory);
-  }
-
-  /** A replica that has its node's id keeps the paths of format 1. */
-  private static Path getReplicaDirectory(Path nodeDirectory, ReplicaSpec spec) {
-    return spec.id().equals(spec.nodeId())
-        ? nodeDirectory
-        : nodeDirectory.resolve("replicas").resolve(spec.id());
   }
 
   private static boolean isCorruption(Throwable error) {
@@ -131,13 +124,14 @@ public final class NodeProcess {
   }
 
   private Throwable serveUntilCorrupted(
-      NettyEventLoop loop, List<Engine> engines, BlockingQueue<Throwable> corruption)
+      NettyEventLoop loop, NodeEngines engines, BlockingQueue<Throwable> corruption)
       throws IOException, InterruptedException {
     Topology topology = context.config().getTopology();
     String nodeId = context.process().id();
     NettyNetwork network = new NettyNetwork(loop, context.credentials());
     context.enablePacing(loop);
     Path rollbackRecordDirectory = context.directory().createRollbackRecordDirectory();
+    Map<ReplicaSpec, RuntimeException> openErrors = engines.openAll();
     NodeLimits limits = NodeLimits.createDefault(Runtime.getRuntime().maxMemory());
     Node node =
         loop.callAndWait(() ->
@@ -150,7 +144,7 @@ public final class NodeProcess {
                 new ProgramDecoder(),
                 limits,
                 context.counters()));
-    List<ReplicaSpec> specs = topology.getHostedReplicas(nodeId);
+
     DelayedDisk logDisk = new DelayedDisk(new FileSystemDisk(stateDirectory.resolve("log")));
     NodeReplication.Environment environment =
         new NodeReplication.Environment(
@@ -167,14 +161,9 @@ public final class NodeProcess {
             NodeReplication.open(
                 environment, ReplicationOptions.createDefault(specs.size()), createCluster));
     openReplication = replication;
-    for (ReplicaSpec spec : specs) {
-      Path directory = getReplicaDirectory(stateDirectory, spec);
-      Engine engine = RocksEngine.open(directory.resolve("engine"), engineResources);
-      engines.add(engine);
-      loop.callAndWait(() ->
-          node.startReplica(
-              spec, engine, endpoint -> replication.createLogFactory(spec, endpoint)));
-    }
+    ReplicaStarter starter =
+        new ReplicaStarter(loop, node, replication, engines, specs, context.counters());
+    starter.startAll(openErrors);
     // The log now records the creation. From here on, an empty disk is a lost one.
     DurableFiles.deleteTree(creationMarker);
     ProcessController controller =
@@ -190,10 +179,8 @@ public final class NodeProcess {
 
       supervisor.runChecks();
       context.directory().repairRollbackRecordDirectory(rollbackRecordDirectory);
-      if (damagedState.isAwaitingRebuild()
-          && loop.callAndWait(() ->
-              node.getReplicas().values().stream()
-                  .allMatch(replica -> replica.getStatus().replication().verified()))) {
+      starter.runRebuilds();
+      if (damagedState.isAwaitingRebuild() && specs.stream().allMatch(starter::isVerified)) {
         damagedState.markRebuilt();
       }
     }

@@ -38,7 +38,7 @@ record NodeServer(Node node, List<ReplicaSpec> specs, DelayedDisk logDisk) imple
 
   @Override
   public void setDraining(boolean draining) {
-    node.getReplicas().values().forEach(replica -> replica.setDraining(draining));
+    node.setDraining(draining);
   }
 
   /** Returns the running replicas of {@code shards}. */

@@ -31,7 +31,7 @@ class StartupSpaceTest {
 
   @Test
   void keepsRetainedSnapshotsIfThereIsSpace() {
-    new StartupSpace(directory, () -> Long.MAX_VALUE).reclaimOrFail(directory);
+    new StartupSpace(directory, () -> Long.MAX_VALUE).reclaimOrFail(List.of(directory));
     assertDataAndCheckpointCount(1);
   }
 
@@ -39,13 +39,14 @@ class StartupSpaceTest {
   void deletesRetainedSnapshotsThatFillTheDisk() {
     new StartupSpace(
             directory, () -> Files.exists(directory.resolve("checkpoints")) ? 0 : Long.MAX_VALUE)
-        .reclaimOrFail(directory);
+        .reclaimOrFail(List.of(directory));
     assertDataAndCheckpointCount(0);
   }
 
   @Test
   void namesTheDiskThatStaysFull() {
-    assertThatThrownBy(() -> new StartupSpace(directory, () -> 4096).reclaimOrFail(directory))
+    assertThatThrownBy(
+            () -> new StartupSpace(directory, () -> 4096).reclaimOrFail(List.of(directory)))
         .isInstanceOf(CommandException.class)
         .hasMessageContaining(directory + " is full: 4096 bytes are free");
     assertDataAndCheckpointCount(0);

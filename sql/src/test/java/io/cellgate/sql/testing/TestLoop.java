@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -64,7 +65,11 @@ public final class TestLoop implements EventLoop {
 
   @Override
   public <T> void executeBlocking(Callable<T> work, Consumer<T> callback) {
-    throw new UnsupportedOperationException("the SQL layer does no blocking work");
+    FutureTask<T> future = new FutureTask<>(work);
+    execute(() -> {
+      future.run();
+      callback.accept(future.resultNow());
+    });
   }
 
   @Override
