@@ -339,6 +339,11 @@ public final class RaftLog implements ReplicatedLog {
     }
 
     @Override
+    public boolean sharesLog() {
+      return environment.topology().getHostedReplicas(environment.node().nodeId()).size() > 1;
+    }
+
+    @Override
     public RandomGenerator getRandom() {
       return loop.getRandom();
     }

@@ -14,6 +14,10 @@ import java.util.List;
 final class BatchSchedule {
   static final long MIN_INTERVAL_NANOS = MILLISECONDS.toNanos(4);
   private static final long MAX_DISK_INTERVAL_NANOS = MILLISECONDS.toNanos(32);
+
+  /** A shared log syncs anyway, and reads of a router's own writes wait for what is held back. */
+  private static final long SHARED_DISK_INTERVAL_NANOS = MIN_INTERVAL_NANOS;
+
   private static final long RANKING_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
   /** When a follower's entries are due. */
@@ -27,6 +31,7 @@ final class BatchSchedule {
   }
 
   private final List<FollowerProgress> followers;
+  private final long maxDiskIntervalNanos;
   private long diskIntervalNanos;
   private long nextRankingTime = Long.MIN_VALUE;
   private long nextReleaseTime = Long.MIN_VALUE;
@@ -41,7 +46,8 @@ final class BatchSchedule {
 
   private long overdueTime = Long.MAX_VALUE;
 
-  BatchSchedule(List<FollowerProgress> followers) {
+  BatchSchedule(List<FollowerProgress> followers, boolean sharesLog) {
+    this.maxDiskIntervalNanos = sharesLog ? SHARED_DISK_INTERVAL_NANOS : MAX_DISK_INTERVAL_NANOS;
     this.followers = new ArrayList<>(followers);
   }
 
@@ -104,7 +110,7 @@ final class BatchSchedule {
         timings[rank] = Timing.PROMPT;
       }
     }
-    diskIntervalNanos = Math.clamp(spareNanos / 4 * 3, MIN_INTERVAL_NANOS, MAX_DISK_INTERVAL_NANOS);
+    diskIntervalNanos = Math.clamp(spareNanos / 4 * 3, MIN_INTERVAL_NANOS, maxDiskIntervalNanos);
     for (int rank = 0; rank < followers.size(); rank++) {
       followers.get(rank).setTiming(timings[rank], diskIntervalNanos / 2);
     }

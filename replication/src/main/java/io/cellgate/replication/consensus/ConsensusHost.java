@@ -11,6 +11,11 @@ public interface ConsensusHost {
     return 0;
   }
 
+  /** Returns whether other replicas write to the same log, and share its syncs. */
+  default boolean sharesLog() {
+    return false;
+  }
+
   RandomGenerator getRandom();
 
   boolean isConnected(int replica);

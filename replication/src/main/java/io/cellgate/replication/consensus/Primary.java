@@ -75,7 +75,7 @@ final class Primary {
             .mapToObj(index -> new FollowerProgress(replica, index, options, now))
             .toList();
     this.successorPolicy = new SuccessorPolicy(replica, followers, options, transferred);
-    this.batchSchedule = new BatchSchedule(followers);
+    this.batchSchedule = new BatchSchedule(followers, replica.host.sharesLog());
     this.matchIndexes = new Quorum(replica.getReplicaCount());
     this.leaseTimes = new Quorum(replica.getReplicaCount());
     this.quorumDeadline = now + QUORUM_TIMEOUT_NANOS;

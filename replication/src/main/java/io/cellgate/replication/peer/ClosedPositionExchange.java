@@ -1,5 +1,7 @@
 package io.cellgate.replication.peer;
 
+import io.cellgate.replication.consensus.RaftMessage;
+import io.cellgate.transport.Message;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -25,12 +27,16 @@ public final class ClosedPositionExchange {
   /** Bounds the share of both nodes' time that batches take, however many shards there are. */
   private static final long INTERVAL_NANOS_PER_ITEM = MICROSECONDS.toNanos(100);
 
+  /** Batches stop this long after the last write or waiting read, since none can need them. */
+  private static final long ACTIVE_NANOS = MILLISECONDS.toNanos(1000);
+
   /** A replica, and whether it may act at present: a machine that may be reverted must not. */
   public record Member(Consensus consensus, BooleanSupplier isTrusted) {}
 
   private final Topology topology;
   private final @Nullable Member[] membersByShard;
   private final Map<String, Recipient> recipientsByNode = new HashMap<>();
+  private long activeUntil = Long.MIN_VALUE;
 
   public ClosedPositionExchange(Topology topology) {
     this.topology = topology;
@@ -44,6 +50,16 @@ public final class ClosedPositionExchange {
 
   Recipient getRecipient(String nodeId, long now) {
     return recipientsByNode.computeIfAbsent(nodeId, _ -> new Recipient(nodeId, now));
+  }
+
+  /** Examines a message that this node sends or receives. */
+  void recordMessage(Message message, long now) {
+    if (message instanceof RaftMessage.ProgressRequest
+        || (message instanceof RaftMessage.Append append
+            && !append.entries().isEmpty()
+            && append.entries().getLast().payload().length > 0)) {
+      activeUntil = now + ACTIVE_NANOS;
+    }
   }
 
   void receiveBatch(ClosedPositionBatch batch) {
@@ -68,7 +84,7 @@ public final class ClosedPositionExchange {
 
     /** Returns the batch that is due, if any. One shard alone is closed by its own messages. */
     @Nullable ClosedPositionBatch pollBatch(long now, long clockPosition) {
-      if (shards.length == 1 || now - nextBatchTime < 0) {
+      if (shards.length == 1 || now > activeUntil || now - nextBatchTime < 0) {
         return null;
       }
       List<ClosedPositionBatch.Item> items = new ArrayList<>();

@@ -133,8 +133,9 @@ public final class PeerLinks {
     }
     long clockPosition = environment.clock().getPosition();
     connection.send(new Envelope(clockPosition, message));
-    ClosedPositionBatch batch =
-        recipients.get(replica).pollBatch(environment.loop().nanoTime(), clockPosition);
+    long now = environment.loop().nanoTime();
+    environment.closedPositions().recordMessage(message, now);
+    ClosedPositionBatch batch = recipients.get(replica).pollBatch(now, clockPosition);
     if (batch != null && connection.isWritable()) {
       connection.send(new Envelope(clockPosition, batch));
     }
@@ -181,7 +182,11 @@ public final class PeerLinks {
       } else if (isCurrent() && message.getRemaining() > 0) {
         environment.clock().observe(message.readLong());
         switch (message.readEnum(KINDS)) {
-          case CONSENSUS -> receiver.onMessage(replica, RaftMessage.readFrom(message));
+          case CONSENSUS -> {
+            RaftMessage received = RaftMessage.readFrom(message);
+            environment.closedPositions().recordMessage(received, environment.loop().nanoTime());
+            receiver.onMessage(replica, received);
+          }
           case CLOCK_PROBE -> receiver.onProbe(replica, ClockProbe.readFrom(message));
           case CLOSED_POSITIONS ->
               environment.closedPositions().receiveBatch(ClosedPositionBatch.readFrom(message));

@@ -45,6 +45,10 @@ public final class ClusterMonitor {
   private final PositionClock clock;
   private final Counters counters;
   private final List<ShardHealth> shards;
+
+  /** By index in the topology, a replica's shard and its index in that shard. */
+  private final int[] shardIndexes;
+
   private final int[] replicaIndexes;
   private final @Nullable SiteTracker tracker;
   private final List<FailoverListener> failoverListeners = new CopyOnWriteArrayList<>();
@@ -89,6 +93,7 @@ public final class ClusterMonitor {
             .mapToObj(
                 shard -> new ShardHealth(topology.getReplicas(shard), spec.site(), loop.nanoTime()))
             .toList();
+    this.shardIndexes = topology.getReplicas().stream().mapToInt(ReplicaSpec::shard).toArray();
     this.replicaIndexes =
         topology.getReplicas().stream()
             .mapToInt(node -> topology.getReplicas(node.shard()).indexOf(node))
@@ -227,7 +232,7 @@ public final class ClusterMonitor {
 
   private void recordReport(int topologyIndex, ReplicaReport report) {
     shards
-        .get(topology.getReplicas().get(topologyIndex).shard())
+        .get(shardIndexes[topologyIndex])
         .record(replicaIndexes[topologyIndex], report, loop.nanoTime());
   }
 

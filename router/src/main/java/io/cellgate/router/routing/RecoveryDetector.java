@@ -25,8 +25,10 @@ final class RecoveryDetector {
   /** For a new primary to compile its write path, or another site's reads to come and go. */
   private static final long SHORT_RECOVERY_NANOS = SECONDS.toNanos(15);
 
-  private final Topology topology;
-  private final String localSite;
+  /** By shard and replica, the index of its site. */
+  private final int[][] siteIndexes;
+
+  private final int localSiteIndex;
 
   /** By site. A router starts with none reachable, so its own start is a recovery too. */
   private final boolean[] isReachable;
@@ -39,8 +41,10 @@ final class RecoveryDetector {
   private long recoveryEndNanoTime;
 
   RecoveryDetector(Topology topology, String localSite, long nanoTime) {
-    this.topology = topology;
-    this.localSite = localSite;
+    List<String> sites = topology.getSites();
+    this.siteIndexes = new int[topology.getShardCount()][];
+    Arrays.setAll(siteIndexes, shard -> topology.getReplicas(shard).stream().mapToInt(replica -> sites.indexOf(replica.site())).toArray());
+    this.localSiteIndex = sites.indexOf(localSite);
     this.isReachable = new boolean[topology.getSites().size()];
     this.differingCheckCounts = new int[isReachable.length];
     this.nextCheckNanoTime = nanoTime;
@@ -97,9 +101,8 @@ final class RecoveryDetector {
   private long countUnusableReplicas(List<ShardRoute> routes, boolean isLocal) {
     long count = 0;
     for (int shard = 0; shard < routes.size(); shard++) {
-      List<ReplicaSpec> replicas = topology.getReplicas(shard);
-      for (int index = 0; index < replicas.size(); index++) {
-        if (replicas.get(index).site().equals(localSite) == isLocal
+      for (int index = 0; index < siteIndexes[shard].length; index++) {
+        if ((siteIndexes[shard][index] == localSiteIndex) == isLocal
             && routes.get(shard).getRank(index, 0) == Rank.UNUSABLE) {
           count++;
         }
@@ -112,9 +115,8 @@ final class RecoveryDetector {
   private int[] computeReachableMargins(List<ShardRoute> routes) {
     int[] margins = new int[isReachable.length];
     for (int shard = 0; shard < routes.size(); shard++) {
-      List<ReplicaSpec> replicas = topology.getReplicas(shard);
-      for (int index = 0; index < replicas.size(); index++) {
-        margins[topology.getSites().indexOf(replicas.get(index).site())] +=
+      for (int index = 0; index < siteIndexes[shard].length; index++) {
+        margins[siteIndexes[shard][index]] +=
             routes.get(shard).getRank(index, 0).isBetterThan(Rank.UNRESPONSIVE) ? 1 : -1;
       }
     }

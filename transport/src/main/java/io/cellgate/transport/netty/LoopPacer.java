@@ -30,6 +30,7 @@ public final class LoopPacer {
   private long peerBatchCount;
   private boolean isPacedForClients;
   private boolean isPacedForPeers;
+  private boolean hasUnfinishedWork;
 
   /** Sets the time between polls of a paced loop. The default, 0, turns pacing off. */
   public void setIntervalNanos(long intervalNanos) {
@@ -52,15 +53,21 @@ public final class LoopPacer {
     return isPacedForClients;
   }
 
+  /** Skips the next pause. A timer that is merely due does not: with many replicas, one always is. */
+  void recordUnfinishedWork() {
+    hasUnfinishedWork = true;
+  }
+
   /** Returns how long to sleep before the pass that could start at {@code now}. */
-  long planPause(long now, boolean hasPendingWork) {
+  long planPause(long now) {
     if (Math.abs(now - windowStartNanoTime) >= WINDOW_NANOS) {
       finishWindow(now);
     }
     long pauseNanos =
-        (isPacedForClients || isPacedForPeers) && !hasPendingWork
+        (isPacedForClients || isPacedForPeers) && !hasUnfinishedWork
             ? Math.max(0, passStartNanoTime + intervalNanos - now)
             : 0;
+    hasUnfinishedWork = false;
     passStartNanoTime = now + pauseNanos;
     return pauseNanos;
   }

@@ -64,6 +64,12 @@ public final class NettyEventLoop implements EventLoop {
   }
 
   @Override
+  public void executeAfterIo(Runnable task) {
+    pacer.recordUnfinishedWork();
+    schedule(0, task);
+  }
+
+  @Override
   public Cancellable schedule(long delayNanos, Runnable task) {
     Future<?> timer = executor.schedule(guardTask(task), delayNanos, TimeUnit.NANOSECONDS);
     return () -> timer.cancel(false);

@@ -12,7 +12,7 @@ import java.util.concurrent.locks.LockSupport;
 record PacedIoHandler(IoHandler delegate, LoopPacer pacer) implements IoHandler {
   @Override
   public int run(IoHandlerContext context) {
-    LockSupport.parkNanos(pacer.planPause(System.nanoTime(), !context.canBlock()));
+    LockSupport.parkNanos(pacer.planPause(System.nanoTime()));
     return delegate.run(context);
   }
 

@@ -18,7 +18,7 @@ class LoopPacerTest {
   @BeforeEach
   void startFirstWindow() {
     pacer.setIntervalNanos(INTERVAL_NANOS);
-    pacer.planPause(now, false);
+    pacer.planPause(now);
   }
 
   @Test
@@ -32,8 +32,9 @@ class LoopPacerTest {
   void pendingWorkAndLongPassesAreNotDelayed() {
     recordCommands(1000, LONG_THINK_TIME_NANOS);
     now += planPauseInNextWindow();
-    assertThat(pacer.planPause(now + 1, true)).isZero();
-    assertThat(pacer.planPause(now + 2 * INTERVAL_NANOS, false)).isZero();
+    pacer.recordUnfinishedWork();
+    assertThat(pacer.planPause(now + 1)).isZero();
+    assertThat(pacer.planPause(now + 2 * INTERVAL_NANOS)).isZero();
   }
 
   @Test
@@ -78,7 +79,7 @@ class LoopPacerTest {
 
   private long planPauseInNextWindow() {
     now += LoopPacer.WINDOW_NANOS;
-    now += pacer.planPause(now, false) + PASS_NANOS;
-    return pacer.planPause(now, false);
+    now += pacer.planPause(now) + PASS_NANOS;
+    return pacer.planPause(now);
   }
 }
