@@ -157,8 +157,10 @@ public final class ReplicaCall {
     if (!current.isBetterThan(Rank.LAGGING)) {
       return alternative.isBetterThan(current);
     }
+    // Nodes report at different times, so a neighbor has usually reached what the current one has.
     boolean answersAtOnce =
         alternative == Rank.LOCAL_REPLICA
+            || (current == Rank.LOCAL_REPLICA && alternative == Rank.LOCAL_REPLICA_AFTER_WAIT)
             || (elapsedNanos >= REMOTE_HEDGE_DELAY_NANOS && alternative == Rank.REMOTE_REPLICA);
     return answersAtOnce
         && outstandingCount == 1
