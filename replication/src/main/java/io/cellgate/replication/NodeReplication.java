@@ -127,6 +127,7 @@ public final class NodeReplication {
     if (raftLog != null) {
       raftLog.stop();
     }
+    clockMonitor.checkClocks();
     rollbackRecord.setVerified(spec.shard(), false);
     rollbackRecord.update(environment.loop().nanoTime(), clockMonitor);
     log.getStore(spec.shard()).discard();

@@ -55,7 +55,7 @@ final class Follower {
     if (proof != null && proof.stamp().incarnation() == replica.incarnation) {
       replica.addProof(proof.stamp().time(), proof.index());
     }
-    if (log.getUnsyncedBytes() > MAX_UNSYNCED_BYTES) {
+    if (log.getUnsyncedBytes() > MAX_UNSYNCED_BYTES || log.isNodeBacklogFull()) {
       return;
     }
     if (!hasEntry(append.previousTerm(), append.previousIndex())) {

@@ -50,6 +50,9 @@ final class FollowerProgress {
   /** Whether the last two batches were close, so that another is likely to carry a commit index. */
   private boolean busy;
 
+  /** Whether {@code nextBatchTime} is this follower's turn to read the disk. */
+  private boolean readReserved;
+
   private long roundTripNanos;
 
   private long notifiedCommitIndex;
@@ -153,9 +156,15 @@ final class FollowerProgress {
       if (limited && !catchUpLimiter.hasCapacity(now)) {
         break;
       }
+      if (!log.isInMemory(nextIndex) && !tryStartRead(limited, now)) {
+        break;
+      }
       List<LogEntry> entries = log.getEntries(nextIndex);
       long bytes = entries.stream().mapToLong(LogEntry::getMemoryBytes).sum();
-      catchUpLimiter.consume(limited ? bytes : 0);
+      if (limited) {
+        catchUpLimiter.consume(bytes);
+        log.recordThrottledRead(bytes);
+      }
       inFlight.add(entries.getLast().index(), bytes);
       sendAppend(entries, conditionalCommitIndex, now);
     }
@@ -166,6 +175,16 @@ final class FollowerProgress {
     if (now >= nextHeartbeatTime) {
       sendAppend(List.of(), conditionalCommitIndex, now);
     }
+  }
+
+  /** Returns whether the disk may be read now. Otherwise the next batch waits for its turn. */
+  private boolean tryStartRead(boolean throttled, long now) {
+    long readTime = readReserved ? now : log.reserveRead(throttled, now);
+    readReserved = readTime > now;
+    if (readReserved) {
+      nextBatchTime = readTime;
+    }
+    return !readReserved;
   }
 
   /** A commit index waits briefly for a batch to carry it, since alone it costs a wake-up. */

@@ -8,11 +8,16 @@ final class EntryCache {
   /** How much more is cached while a state machine or a follower is about to read it. */
   private static final int UNREAD_FACTOR = 8;
 
+  /** Unsynced entries cannot be evicted, so they may exceed the budget by this much. */
+  private static final long MAX_BACKLOG_BYTES = 64 << 20;
+
+  private final int replicaCount;
   private final long budgetBytes;
   private final long shareBytes;
   private long totalBytes;
 
   EntryCache(long budgetBytes, int replicaCount) {
+    this.replicaCount = replicaCount;
     this.budgetBytes = budgetBytes;
     this.shareBytes = budgetBytes / replicaCount;
   }
@@ -28,6 +33,11 @@ final class EntryCache {
 
   long getExcessUnreadBytes(long replicaBytes) {
     return computeExcessBytes(replicaBytes, UNREAD_FACTOR);
+  }
+
+  boolean isBacklogFull(long unsyncedBytes) {
+    return totalBytes > UNREAD_FACTOR * budgetBytes + MAX_BACKLOG_BYTES
+        && unsyncedBytes > MAX_BACKLOG_BYTES / replicaCount;
   }
 
   private long computeExcessBytes(long replicaBytes, int factor) {

@@ -109,6 +109,11 @@ public final class EntryLog {
     return unsynced.getBytes();
   }
 
+  /** Returns whether the node's disk is so far behind that this log must accept no more entries. */
+  public boolean isNodeBacklogFull() {
+    return cache.isBacklogFull(unsynced.getBytes());
+  }
+
   /** Returns the term of the entry {@code index}, from the base to the last entry. */
   public long getTermAt(long index) {
     return requireNonNull(terms.floorEntry(index)).getValue();
@@ -136,7 +141,12 @@ public final class EntryLog {
   }
 
   public EntryId getId(long index) {
-    return index == base.index() ? base : getEntry(index).getId();
+    if (index == base.index()) {
+      return base;
+    }
+    // A single read leaves the block of a lagging state machine cached.
+    boolean onDisk = index > base.index() && !isInMemory(index);
+    return (onDisk ? store.read(index, index).getFirst() : getEntry(index)).getId();
   }
 
   public LogEntry getEntry(long index) {
@@ -157,6 +167,16 @@ public final class EntryLog {
       lastReadBlock = store.read(index, tailIndex - 1);
     }
     return lastReadBlock.get((int) (index - lastReadBlock.getFirst().index()));
+  }
+
+  /** Returns when a follower's next {@link #getEntries} may read the disk, which the node shares. */
+  public long reserveRead(boolean throttled, long now) {
+    return store.readScheduler.reserveRead(throttled, now);
+  }
+
+  /** Counts a throttled read of {@code bytes} toward the node's catch-up rate. */
+  public void recordThrottledRead(long bytes) {
+    store.readScheduler.recordThrottledRead(bytes);
   }
 
   /** Returns one message of entries from {@code firstIndex}, which is above the base. */

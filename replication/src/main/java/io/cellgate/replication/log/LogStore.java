@@ -50,6 +50,7 @@ public final class LogStore {
   final int shard;
   final DurableLog durable = new DurableLog();
   final EntryCache cache;
+  final ReadScheduler readScheduler;
   private final SegmentFiles files;
   private final LogWriter writer;
   private final LogPurger purger;
@@ -64,12 +65,13 @@ public final class LogStore {
   /** Whether the store is in the writer's queue. */
   boolean queued;
 
-  LogStore(int shard, SegmentFiles files, LogWriter writer, LogPurger purger, EntryCache cache) {
+  LogStore(int shard, SegmentFiles files, LogWriter writer, LogPurger purger, EntryCache cache, ReadScheduler readScheduler) {
     this.shard = shard;
     this.files = files;
     this.writer = writer;
     this.purger = purger;
     this.cache = cache;
+    this.readScheduler = readScheduler;
   }
 
   Recovered getRecovered() {

@@ -48,8 +48,9 @@ public final class SharedLog {
         new LogPurger(
             loop, files, writer, storesByShard.values(), options.retainedBytes(), counters);
     EntryCache cache = new EntryCache(options.cachedBytes(), shards.size());
+    ReadScheduler readScheduler = new ReadScheduler();
     for (int shard : shards) {
-      storesByShard.put(shard, new LogStore(shard, files, writer, purger, cache));
+      storesByShard.put(shard, new LogStore(shard, files, writer, purger, cache, readScheduler));
     }
   }
 

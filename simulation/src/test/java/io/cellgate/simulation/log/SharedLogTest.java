@@ -14,6 +14,7 @@ import io.cellgate.replication.log.EntryLog;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -191,6 +192,36 @@ final class SharedLogTest {
     assertThatThrownBy(node::restart)
         .isInstanceOf(IllegalStateException.class)
         .hasMessageContaining("shard 0, which this node does not host");
+  }
+
+  @Test
+  void followersOfAllReplicasTakeTurnsToReadOldEntries() {
+    List<Long> times =
+        IntStream.range(0, 400)
+            .mapToObj(turn -> node.getLog(turn % 2).reserveRead(/* throttled= */ true, 0))
+            .toList();
+    assertThat(times).isSorted().filteredOn(time -> time <= 0).hasSize(5);
+    assertThat(node.getLog(0).reserveRead(/* throttled= */ false, 0)).isNotPositive();
+    node.getLog(0).recordThrottledRead(64 << 20);
+    assertThat(node.getLog(1).reserveRead(/* throttled= */ true, 0))
+        .isGreaterThan(MILLISECONDS.toNanos(1000));
+  }
+
+  @Test
+  void stalledDiskLimitsTheBacklogOfTheWholeNode() throws IOException {
+    node = new SimulatedLog(1, 100, 2000, 20_000);
+    node.restart();
+    byte[] payload = new byte[1 << 20];
+    int acceptedCount = 0;
+    for (int step = 0; step < 500; step++) {
+      EntryLog log = node.getLog(step % 99);
+      if (!log.isNodeBacklogFull()) {
+        log.append(new LogEntry(1, log.getLast().index() + 1, step + 1, payload));
+        acceptedCount++;
+      }
+    }
+    assertThat(acceptedCount).isEqualTo(99);
+    assertThat(node.getLog(99).isNodeBacklogFull()).isFalse();
   }
 
   @Test

@@ -90,6 +90,21 @@ final class DiskRuleTest {
   }
 
   @Test
+  void longerLogOfAnAbandonedHistoryIsNotVerified() {
+    SimulatedReplica replica = shard.getReplica(4);
+    Backup older = replica.createBackup();
+    shard.runFor(5000);
+    replica.kill();
+    Backup abandoned = replica.createBackup();
+    replica.restore(older);
+    replica.start();
+    shard.waitUntilHealthy();
+    replica.restore(abandoned);
+    replica.start();
+    assertThat(replica.isVerified()).isFalse();
+  }
+
+  @Test
   void powerLossEverywhereNeedsAllFiveAndSurvivesTwoEmptyDisks() {
     commitOnThreeReplicasAndLoseTwo();
     shard.replicas.forEach(SimulatedReplica::powerOff);
