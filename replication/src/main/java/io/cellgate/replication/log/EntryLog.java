@@ -169,7 +169,9 @@ public final class EntryLog {
     return lastReadBlock.get((int) (index - lastReadBlock.getFirst().index()));
   }
 
-  /** Returns when a follower's next {@link #getEntries} may read the disk, which the node shares. */
+  /**
+   * Returns when a follower's next {@link #getEntries} may read the disk, which the node shares.
+   */
   public long reserveRead(boolean throttled, long now) {
     return store.readScheduler.reserveRead(throttled, now);
   }

@@ -65,7 +65,13 @@ public final class LogStore {
   /** Whether the store is in the writer's queue. */
   boolean queued;
 
-  LogStore(int shard, SegmentFiles files, LogWriter writer, LogPurger purger, EntryCache cache, ReadScheduler readScheduler) {
+  LogStore(
+      int shard,
+      SegmentFiles files,
+      LogWriter writer,
+      LogPurger purger,
+      EntryCache cache,
+      ReadScheduler readScheduler) {
     this.shard = shard;
     this.files = files;
     this.writer = writer;
