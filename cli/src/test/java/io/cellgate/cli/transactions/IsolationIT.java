@@ -97,6 +97,15 @@ class IsolationIT extends AbstractTransactionIT {
   }
 
   @Test
+  void snapshotDoesNotMovePastAChangeOfATableThatItRead() throws Exception {
+    first.execute(
+        "CREATE TABLE truncated (id INT PRIMARY KEY)", "INSERT INTO truncated VALUES (1)");
+    first.execute("BEGIN", "SELECT COUNT(*) FROM truncated");
+    second.execute("TRUNCATE TABLE truncated", "UPDATE t SET v = 5 WHERE id = 10");
+    assertThat(first.run("UPDATE t SET v = v + 1 WHERE id = 10")).isEqualTo("error 1213");
+  }
+
+  @Test
   void readCommittedTakesASnapshotForEachStatement() throws Exception {
     first.begin(READ_COMMITTED);
     assertThat(first.run("SELECT SUM(v) FROM t")).isEqualTo("0");
