@@ -1,7 +1,5 @@
 package io.cellgate.replication.peer;
 
-import io.cellgate.replication.consensus.RaftMessage;
-import io.cellgate.transport.Message;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -9,6 +7,8 @@ import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.core.topology.Topology;
 import io.cellgate.replication.ClosedPosition;
 import io.cellgate.replication.consensus.Consensus;
+import io.cellgate.replication.consensus.RaftMessage;
+import io.cellgate.transport.Message;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -3,7 +3,6 @@ package io.cellgate.router.routing;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.core.topology.Topology;
 import io.cellgate.router.routing.ShardRoute.Rank;
 import java.util.Arrays;
@@ -43,7 +42,12 @@ final class RecoveryDetector {
   RecoveryDetector(Topology topology, String localSite, long nanoTime) {
     List<String> sites = topology.getSites();
     this.siteIndexes = new int[topology.getShardCount()][];
-    Arrays.setAll(siteIndexes, shard -> topology.getReplicas(shard).stream().mapToInt(replica -> sites.indexOf(replica.site())).toArray());
+    Arrays.setAll(
+        siteIndexes,
+        shard ->
+            topology.getReplicas(shard).stream()
+                .mapToInt(replica -> sites.indexOf(replica.site()))
+                .toArray());
     this.localSiteIndex = sites.indexOf(localSite);
     this.isReachable = new boolean[topology.getSites().size()];
     this.differingCheckCounts = new int[isReachable.length];

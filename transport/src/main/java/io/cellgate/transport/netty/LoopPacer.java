@@ -53,7 +53,9 @@ public final class LoopPacer {
     return isPacedForClients;
   }
 
-  /** Skips the next pause. A timer that is merely due does not: with many replicas, one always is. */
+  /**
+   * Skips the next pause. A timer that is merely due does not: with many replicas, one always is.
+   */
   void recordUnfinishedWork() {
     hasUnfinishedWork = true;
   }
