@@ -80,6 +80,7 @@ final class RecordingSession implements AutoCloseable {
     resetOperation();
     long startNanos = recording.getElapsedNanos();
     Operation.Outcome outcome;
+    boolean isRolledBack = false;
     try {
       prepareConnection(kind);
       if (previousIndex >= 0) {
@@ -87,6 +88,7 @@ final class RecordingSession implements AutoCloseable {
       }
       outcome = body.run() ? Operation.Outcome.SUCCEEDED : Operation.Outcome.ROLLED_BACK;
     } catch (SQLException e) {
+      isRolledBack = promisesRollback(e);
       boolean isDefinite = addError(e).isDefinite();
       outcome = isCommitSent && !isDefinite ? Operation.Outcome.UNKNOWN : Operation.Outcome.FAILED;
     }
@@ -97,7 +99,7 @@ final class RecordingSession implements AutoCloseable {
       previousIndex = index;
     }
     if (outcome == Operation.Outcome.FAILED || outcome == Operation.Outcome.UNKNOWN) {
-      recoverConnection();
+      recoverConnection(isRolledBack);
     }
     return outcome == Operation.Outcome.SUCCEEDED;
   }
@@ -180,8 +182,7 @@ final class RecordingSession implements AutoCloseable {
     try {
       append(sql, appends);
     } catch (SQLException e) {
-      // SQLSTATE class 40 promises instead that the whole transaction was rolled back.
-      if (!SqlErrors.isRefusal(e) || String.valueOf(e.getSQLState()).startsWith("40")) {
+      if (!SqlErrors.isRefusal(e) || promisesRollback(e)) {
         throw e;
       }
       addError(e);
@@ -285,13 +286,18 @@ final class RecordingSession implements AutoCloseable {
   }
 
   /** A client stays with a router that answers, even a cut-off one: its answers matter most. */
-  private void recoverConnection() {
+  private static boolean promisesRollback(SQLException error) {
+    return String.valueOf(error.getSQLState()).startsWith("40");
+  }
+
+  /** COMMIT tests {@code isRolledBack}: if it is not true, the history has an aborted write. */
+  private void recoverConnection(boolean isRolledBack) {
     if (connection == null || errors.getLast().code() == Operation.Failure.NO_RESPONSE) {
       switchRouter();
       return;
     }
     try {
-      execute("ROLLBACK");
+      execute(isRolledBack ? "COMMIT" : "ROLLBACK");
     } catch (SQLException _) {
       switchRouter();
     }
