@@ -2,6 +2,7 @@ package io.cellgate.node.read;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.cellgate.replication.RecoveryEpoch;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.node.service.Call;
 import io.cellgate.node.service.MemoryBudget;
@@ -64,12 +65,14 @@ public final class RetainedSnapshots {
   private boolean creatingCheckpoint;
   private boolean checkingDisk;
   private long lastDiskCheckNanoTime;
+  private long recoveryEpoch;
 
   public RetainedSnapshots(NodeContext context, Engine engine) {
     this.context = context;
     this.engine = engine;
     this.overlayMemory = context.loop().openAccount(context.loop().getBudgets().snapshotOverlays());
     this.lastDiskCheckNanoTime = context.loop().nanoTime();
+    this.recoveryEpoch = RecoveryEpoch.fromTerm(ShardState.readStoredEntry(engine).term());
     for (Checkpoint checkpoint : engine.getStoredCheckpoints()) {
       RetainedSnapshot cut = RetainedSnapshot.restore(checkpoint, context.loop().nanoTime());
       if (cut == null || cuts.putIfAbsent(cut.getId(), cut) != null) {
@@ -97,6 +100,7 @@ public final class RetainedSnapshots {
 
   /** Releases the cuts whose lease or disk budget is spent. */
   void runMaintenance() {
+    releaseAfterForcedRecovery();
     overlayMemory.setUsedBytes(sumOverlayBytes(cuts.values()));
     if (cuts.isEmpty()) {
       return;
@@ -115,6 +119,7 @@ public final class RetainedSnapshots {
 
   /** Retains the cut of {@code request}, at or below which nothing is in doubt, and answers. */
   void retain(Call call, Request.RetainSnapshot request) {
+    releaseAfterForcedRecovery();
     RetainedSnapshot cut = cuts.get(request.terms().snapshotId());
     String quota = cut == null ? findExceededQuota(request.terms()) : null;
     if (quota != null) {
@@ -164,6 +169,7 @@ public final class RetainedSnapshots {
 
   /** Takes ownership of {@code cut}, which was received from another holder. */
   void addCut(RetainedSnapshot cut) {
+    releaseAfterForcedRecovery();
     cuts.put(cut.getId(), cut);
   }
 
@@ -182,6 +188,7 @@ public final class RetainedSnapshots {
 
   /** Returns the cut {@code snapshotId}, or fails {@code call} with the reason and returns null. */
   @Nullable RetainedSnapshot findOrFail(long snapshotId, Call call) {
+    releaseAfterForcedRecovery();
     RetainedSnapshot cut = cuts.get(snapshotId);
     if (cut == null) {
       failCall(
@@ -219,6 +226,15 @@ public final class RetainedSnapshots {
       cut.waitingCalls.forEach(call -> failCall(call, reason));
       cut.waitingCalls.clear();
       closeIfUnused(cut);
+    }
+  }
+
+  /** A cut from before a forced recovery can contain writes that the recovery has discarded. */
+  private void releaseAfterForcedRecovery() {
+    long appliedEpoch = RecoveryEpoch.fromTerm(context.state().getApplied().term());
+    if (appliedEpoch != recoveryEpoch) {
+      recoveryEpoch = appliedEpoch;
+      List.copyOf(cuts.values()).forEach(cut -> release(cut, "its shard had a forced recovery"));
     }
   }
 

@@ -3,6 +3,7 @@ package io.cellgate.router.cluster;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.HashMap;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Cancellable;
@@ -29,6 +30,7 @@ final class SnapshotLease {
   private final long id;
   private final RetentionOptions terms;
   private final Map<Integer, List<Integer>> replicaIndexesByShard = new TreeMap<>();
+  private final Map<Integer, Long> recoveryEpochsByShard = new HashMap<>();
   private Cancellable renewal;
   private boolean released;
 
@@ -71,6 +73,16 @@ final class SnapshotLease {
   }
 
   void read(ShardRequest request, ReplicaCall.Listener callback) {
+    int shard = request.shard();
+    // A holder that was cut off from the recovery still has the writes that it discarded.
+    if (getRecoveryEpoch(shard) > requireNonNull(recoveryEpochsByShard.get(shard))) {
+      callback.onReply(
+          new Reply.Failed(
+              ClusterError.SNAPSHOT_UNAVAILABLE,
+              "Shard " + shard + " had a forced recovery after this snapshot was taken"),
+          -1);
+      return;
+    }
     read(
         request, List.copyOf(requireNonNull(replicaIndexesByShard.get(request.shard()))), callback);
   }
@@ -101,6 +113,7 @@ final class SnapshotLease {
   /** The loser of a hedged request holds the cut too, and must get its release. */
   private void recordHolder(int shard, Reply reply, int replicaIndex) {
     if (reply instanceof Reply.Reached) {
+      recoveryEpochsByShard.putIfAbsent(shard, getRecoveryEpoch(shard));
       List<Integer> replicaIndexes =
           replicaIndexesByShard.computeIfAbsent(shard, _ -> new ArrayList<>());
       if (!replicaIndexes.contains(replicaIndex)) {
@@ -147,6 +160,10 @@ final class SnapshotLease {
                 callback.onReply(reply, replicaIndex);
               }
             });
+  }
+
+  private long getRecoveryEpoch(int shard) {
+    return client.getMonitor().getRoute(shard).recoveryEpoch();
   }
 
   private void renewLeases() {

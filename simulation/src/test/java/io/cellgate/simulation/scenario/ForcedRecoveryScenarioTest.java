@@ -2,6 +2,14 @@ package io.cellgate.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+import io.cellgate.transport.protocol.RetentionOptions;
+import io.cellgate.transport.protocol.Request;
+import io.cellgate.transport.protocol.Reply;
+import io.cellgate.simulation.workload.ListProgram;
+import io.cellgate.simulation.cluster.HostedReplica;
+import io.cellgate.core.shard.Cluster;
+import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.node.Replica;
 import io.cellgate.simulation.cluster.ClusterConfig;
@@ -42,6 +50,30 @@ final class ForcedRecoveryScenarioTest extends Scenario {
     for (int shard = 0; shard < 3; shard++) {
       assertThat(cluster.findPrimary(shard).findStatus().inDoubt()).isEmpty();
     }
+  }
+
+  @Test
+  void recoveryReleasesRetainedSnapshots() {
+    HostedReplica holder = getReplica(1, 4);
+    long position = run("a", planWrite(Y)).getPosition();
+    Request scan = new Request.ScanSnapshot(1, true, ListProgram.createFullScan(1, 100));
+    callDirectly(
+        holder,
+        new Request.RetainSnapshot(
+            new Request.ReadOptions(position, Cluster.MAX_STALENESS_NANOS, SECONDS.toNanos(1)),
+            RetentionOptions.createForExport(1, "test", SECONDS.toNanos(600), 1),
+            true));
+    assertThat(callDirectly(holder, scan)).isInstanceOf(Reply.Rows.class);
+
+    recoverFromBackups();
+    holder.getNode().start();
+    runForMillis(10_000);
+
+    assertThat(callDirectly(holder, scan))
+        .isInstanceOfSatisfying(
+            Reply.Failed.class,
+            failed ->
+                assertThat(failed.error().hasCode(ClusterError.SNAPSHOT_UNAVAILABLE)).isTrue());
   }
 
   private void recoverFromBackups() {
