@@ -1,5 +1,7 @@
 package io.cellgate.router.session;
 
+import io.cellgate.sql.catalog.Account;
+import io.cellgate.core.shard.LockMode;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.AccessLevel;
@@ -25,9 +27,28 @@ public final class AccessControl {
   /** As in MySQL, this error precedes those of planning, and starts no transaction. */
   static void checkAccessMode(Statement statement, SessionState state) {
     if (state.transaction.isReadOnly()
-        && getRequiredLevel(statement, state.getUser()) == AccessLevel.READ_WRITE) {
+        && getRequiredLevel(statement, state.getUser()) == AccessLevel.READ_WRITE
+        && !(statement instanceof Select select && takesOnlySharedLocks(select))) {
       throw TransactionState.createReadOnlyError();
     }
+  }
+
+  /**
+   * Returns whether the client's token may cover a change of rights that the cached accounts lack.
+   * A permitted read is exempt, since the check would double its cost and involve another shard.
+   */
+  static boolean needsAccountsAtToken(Statement statement, SessionState state) {
+    if (!state.transaction.catalogChecks.hasUncheckedToken()
+        || state.getUser().equals(Account.ROOT_USER)) {
+      return false;
+    }
+    AccessLevel required = getRequiredLevel(statement, state.getUser());
+    return required != null && (required != AccessLevel.READ_ONLY || !state.hasAccess(required));
+  }
+
+  private static boolean takesOnlySharedLocks(Select select) {
+    return select.lock().clauses().stream()
+        .allMatch(clause -> clause.locking().mode() == LockMode.SHARED);
   }
 
   public static void checkAccess(AccessLevel required, SessionState state) {

@@ -48,6 +48,9 @@ final class CatalogChecks {
   /** Joins the token when the open transaction ends, since its snapshot may be older. */
   private long deferredPosition;
 
+  /** The newest token from the client that the cached accounts are known to include. */
+  private long accountsPosition;
+
   CatalogChecks(SessionState state) {
     this.state = state;
   }
@@ -105,6 +108,25 @@ final class CatalogChecks {
     } else {
       readFromReplicas(Callback.of(callback::onSuccess, _ -> readCatalog(statement, callback)));
     }
+  }
+
+  boolean hasUncheckedToken() {
+    return state.getRequestedPosition() > accountsPosition;
+  }
+
+  /** Makes the router's cached accounts include the token that the client has presented. */
+  void readAccountsAtToken(Callback<Catalog> callback) {
+    long position = state.getRequestedPosition();
+    Consumer<Catalog> onCatalog =
+        catalog -> {
+          accountsPosition = position;
+          callback.onSuccess(catalog);
+        };
+    state.server.catalogs.refreshFromReplicas(
+        state.loop.cluster,
+        state.loop.loop,
+        createCutOptions(),
+        Callback.of(onCatalog, callback::onFailure));
   }
 
   /** Returns a catalog that decides whether the database {@code name} exists. */

@@ -3,6 +3,7 @@ package io.cellgate.router.session;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.cellgate.sql.ast.ShowStatement;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
@@ -162,7 +163,9 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
       transaction.finishStatement();
     }
     Statement statement = requireNonNull(template).getStatement();
-    boolean setsFoundRows = !state.diagnostics.isKeepingConditions();
+    boolean setsFoundRows =
+        !state.diagnostics.isKeepingConditions()
+            && !(statement instanceof ShowStatement show && show.subject().keepsFoundRows());
     clearStatement();
     if (columns.getCount() > 0) {
       if (setsFoundRows) {

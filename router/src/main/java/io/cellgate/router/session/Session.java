@@ -287,6 +287,11 @@ final class Session implements CommandHandler {
   /** Plans {@code template} without parameter values, only to validate it and get its columns. */
   private void describeColumns(StatementTemplate template, Consumer<ResultColumns> respond) {
     Statement statement = template.getStatement();
+    if (AccessControl.needsAccountsAtToken(statement, state)) {
+      transaction.catalogChecks.readAccountsAtToken(
+          responder.continueWith(_ -> describeColumns(template, respond)));
+      return;
+    }
     AccessControl.checkStatement(statement, state);
     AccessControl.checkAccessMode(statement, state);
     if (statement instanceof SessionStatement || statement instanceof DdlStatement) {

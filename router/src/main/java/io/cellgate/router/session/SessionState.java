@@ -204,6 +204,10 @@ public final class SessionState implements StatementEnvironment, VariableReader 
     token.requestPosition(position);
   }
 
+  long getRequestedPosition() {
+    return token.getRequestedPosition();
+  }
+
   public long decodeToken(String text) {
     return PositionToken.decode(server.options.clusterId(), text);
   }

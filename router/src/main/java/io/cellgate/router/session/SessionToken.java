@@ -14,6 +14,10 @@ final class SessionToken {
     return Math.max(observedPosition, requestedPosition);
   }
 
+  long getRequestedPosition() {
+    return requestedPosition;
+  }
+
   void observePosition(long position) {
     observedPosition = Math.max(observedPosition, position);
   }

@@ -50,6 +50,18 @@ final class StatementDispatcher {
   /** {@code hintToken} is the token in the statement's POSITION_TOKEN hint. */
   void execute(
       StatementTemplate template, @Nullable Object[] parameters, @Nullable String hintToken) {
+    if (hintToken != null) {
+      state.requestPosition(state.decodeToken(hintToken));
+    }
+    if (AccessControl.needsAccountsAtToken(template.getStatement(), state)) {
+      transaction.catalogChecks.readAccountsAtToken(
+          responder.continueWith(_ -> authorizeAndExecute(template, parameters)));
+    } else {
+      authorizeAndExecute(template, parameters);
+    }
+  }
+
+  private void authorizeAndExecute(StatementTemplate template, @Nullable Object[] parameters) {
     Statement statement = template.getStatement();
     state.setStatementDatabase(template.getDatabase());
     if (!(statement instanceof DdlStatement)) {
@@ -58,9 +70,6 @@ final class StatementDispatcher {
     AccessControl.checkAccessMode(statement, state);
     if (state.isLoadingTable && readsRows(statement)) {
       throw SqlError.unsupported("SELECT, UPDATE and DELETE between LOCK TABLES and UNLOCK TABLES");
-    }
-    if (hintToken != null) {
-      state.requestPosition(state.decodeToken(hintToken));
     }
     ValueBudget.runLimited(() -> {
       switch (statement) {
@@ -247,11 +256,18 @@ final class StatementDispatcher {
       responder.sendOk();
       return;
     }
-    if (!lock.write() || !state.getSettings().isRestoringDump()) {
+    if (!lock.write() || !isRestoringDump()) {
       throw SqlError.unsupported(
           "LOCK TABLES; use SELECT ... FOR UPDATE, or START TRANSACTION WITH CONSISTENT SNAPSHOT");
     }
     commitAndRun(() -> runAndSendOk(() -> state.isLoadingTable = true));
+  }
+
+  /** Applications turn the checks off too, but only a dump file first saves them by these names. */
+  private boolean isRestoringDump() {
+    return state.getSettings().hasKeyChecksOff()
+        && state.userVariables.getValue("old_unique_checks") != null
+        && state.userVariables.getValue("old_foreign_key_checks") != null;
   }
 
   /** mariadb-dump fails if the database that mysqldump needs lacks MariaDB's log tables. */

@@ -1,5 +1,6 @@
 package io.cellgate.router.session;
 
+import io.cellgate.sql.SqlError;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
@@ -63,6 +64,9 @@ public final class TransactionState {
 
   private int statementSavepoint;
   private boolean hasWritten;
+
+  /** Whether a read-only transaction has locks, which its commit must confirm. */
+  private boolean hasSharedLocks;
 
   /** Whether the running statement has committed writes, and the client does not know yet. */
   private boolean hasUnreportedCommit;
@@ -204,8 +208,11 @@ public final class TransactionState {
     boolean writes = access != Plan.Access.READ;
     isQuery = access != Plan.Access.WRITE;
     joinTransaction();
-    if (writes && isReadOnly()) {
+    if (access == Plan.Access.WRITE && isReadOnly()) {
       throw createReadOnlyError();
+    }
+    if (access == Plan.Access.LOCK && isOpen() && kind != Kind.READ_WRITE) {
+      prepareSharedLocks();
     }
     ShardSession current = session == null ? openSession(writes, catalog) : session;
     if (state.getPosition() > Math.max(minPosition, current.getPosition())) {
@@ -318,7 +325,7 @@ public final class TransactionState {
 
   public void commit(Callback<Long> callback) {
     checkNotLost();
-    if (kind == Kind.READ_WRITE && transaction != null) {
+    if ((kind == Kind.READ_WRITE || hasSharedLocks) && transaction != null) {
       Consumer<Long> onCommit =
           position -> {
             state.raisePosition(position);
@@ -351,6 +358,7 @@ public final class TransactionState {
     characteristics = TransactionCharacteristics.OF_SESSION;
     hasOpenedSession = false;
     hasWritten = false;
+    hasSharedLocks = false;
     lossCause = null;
     savepoints.clear();
     catalogChecks.endTransaction();
@@ -379,6 +387,18 @@ public final class TransactionState {
   void releaseSavepoint(String name) {
     checkNotLost();
     savepoints.removeFrom(name);
+  }
+
+  /** Lets a read-only transaction run FOR SHARE, which only primaries can serve. */
+  private void prepareSharedLocks() {
+    if (session != null && transaction == null) {
+      throw SqlError.unsupported(
+          "FOR SHARE in a read-only transaction that has read from replicas; lock first, or SET read_mode = 'primary'");
+    }
+    if (heldPermits == null) {
+      acquirePermit(state.server.transactionPermits, "open read-write transactions");
+    }
+    hasSharedLocks = true;
   }
 
   private void joinTransaction() {

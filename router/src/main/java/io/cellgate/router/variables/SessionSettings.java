@@ -117,8 +117,7 @@ public final class SessionSettings {
         .anyMatch(tracked -> tracked.equals("*") || tracked.equalsIgnoreCase(name));
   }
 
-  /** Returns whether both checks are off, which is how a dump file starts. */
-  public boolean isRestoringDump() {
+  public boolean hasKeyChecksOff() {
     return getLong(SystemVariables.UNIQUE_CHECKS) == 0
         && getLong(SystemVariables.FOREIGN_KEY_CHECKS) == 0;
   }

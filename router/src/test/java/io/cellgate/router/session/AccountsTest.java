@@ -51,6 +51,24 @@ class AccountsTest extends SessionFixture {
   }
 
   @Test
+  void tokenCoversChangeOfRightsOnAnOpenConnectionToAnotherRouter() throws SQLException {
+    int port = server.startRouter(SessionLimits.DEFAULT, null);
+    execute(connection, "CREATE USER ann IDENTIFIED BY 'secret'");
+    Connection other = server.connect("mysql", port, "", "ann", "secret");
+    execute(connection, "GRANT SELECT, INSERT, UPDATE, DELETE ON *.* TO ann");
+    copyToken(connection, other);
+    execute(other, "SELECT * FROM app.stock", "USE app", INCREMENT);
+
+    execute(connection, "REVOKE INSERT, UPDATE, DELETE ON *.* FROM ann");
+    copyToken(connection, other);
+    assertFails(other, INCREMENT, 1142);
+  }
+
+  private static void copyToken(Connection source, Connection target) throws SQLException {
+    execute(target, "SET position_token = '" + queryRow(source, "SELECT @@position_token") + "'");
+  }
+
+  @Test
   void concurrentFailedLoginsShareCatalogReads() {
     int loginCount = 40;
     try (ExecutorService executor = Executors.newFixedThreadPool(loginCount)) {

@@ -78,6 +78,18 @@ class TransactionTest extends SessionFixture {
   }
 
   @Test
+  void readOnlyTransactionThatStartsWithSharedLockRunsOnPrimaries() throws SQLException {
+    cluster.takeOpenedKinds();
+    execute(connection, "START TRANSACTION READ ONLY", TOTAL + " FOR SHARE", TOTAL);
+    assertFails(connection, TOTAL + " FOR UPDATE", 1792);
+    assertFails(connection, INCREMENT, 1792);
+    assertThat(cluster.takeOpenedKinds()).containsExactly(TRANSACTION);
+    execute(connection, "START TRANSACTION READ ONLY", TOTAL);
+    assertFails(connection, TOTAL + " FOR SHARE", 1235);
+    assertThat(queryRow(connection, TOTAL)).isEqualTo("60");
+  }
+
+  @Test
   void variableWithoutScopeAppliesToNextTransactionOnly() throws SQLException {
     execute(connection, "SET @@transaction_read_only = 1", "BEGIN");
     assertFails(connection, INCREMENT, 1792);
@@ -220,7 +232,12 @@ class TransactionTest extends SessionFixture {
   @Test
   void lockTablesIsAcceptedOnlyFromDumpFiles() throws SQLException {
     assertFails(connection, "LOCK TABLES stock WRITE", 1235);
-    execute(connection, "SET unique_checks = 0, foreign_key_checks = 0", "LOCK TABLES stock WRITE");
+    execute(connection, "SET unique_checks = 0, foreign_key_checks = 0");
+    assertFails(connection, "LOCK TABLES stock WRITE", 1235);
+    execute(
+        connection,
+        "SET @OLD_UNIQUE_CHECKS = @@UNIQUE_CHECKS, @OLD_FOREIGN_KEY_CHECKS = @@FOREIGN_KEY_CHECKS",
+        "LOCK TABLES stock WRITE");
     execute(connection, "INSERT INTO stock VALUES (4, 40)");
     assertFails(connection, TOTAL, 1235);
     assertFails(connection, INCREMENT, 1235);

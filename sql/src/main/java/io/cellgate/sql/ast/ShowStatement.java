@@ -35,6 +35,14 @@ public record ShowStatement(
     COLLATIONS,
     ENGINES,
     PLUGINS,
-    GRANTS
+    GRANTS;
+
+    /** Returns whether FOUND_ROWS() is unchanged, because MySQL runs no query for the subject. */
+    public boolean keepsFoundRows() {
+      return switch (this) {
+        case CREATE_DATABASE, CREATE_DATABASE_IF_NOT_EXISTS, CREATE_TABLE, GRANTS -> true;
+        default -> false;
+      };
+    }
   }
 }
