@@ -2,6 +2,8 @@ package io.cellgate.mysql;
 
 import static io.cellgate.mysql.WireFormat.writeLengthEncoded;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import org.jspecify.annotations.Nullable;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 
@@ -42,8 +44,8 @@ public record ColumnDefinition(
     return collationId != BINARY_COLLATION_ID;
   }
 
-  /** Returns this utf8mb4 column with {@code newCollationId}, of one byte per character. */
-  ColumnDefinition toSingleByte(int newCollationId) {
+  /** Returns this utf8mb4 column with {@code newCollationId}. */
+  ColumnDefinition withCharacterSet(int newCollationId, int maxBytesPerCharacter) {
     return new ColumnDefinition(
         database,
         table,
@@ -51,17 +53,23 @@ public record ColumnDefinition(
         name,
         originalName,
         newCollationId,
-        length / 4,
+        length / 4 * maxBytesPerCharacter,
         type,
         flags,
         decimals);
   }
 
   void writeTo(ByteBuf output) {
+    writeTo(output, null);
+  }
+
+  /** Writes the names in {@code characterSet}, or in UTF-8 if it is null. */
+  void writeTo(ByteBuf output, @Nullable ClientCharacterSet characterSet) {
     writeLengthEncoded(output, "def");
     for (String identifier : List.of(database, table, originalTable, name, originalName)) {
+      String text = identifier.substring(0, Math.min(identifier.length(), MAX_NAME_LENGTH));
       writeLengthEncoded(
-          output, identifier.substring(0, Math.min(identifier.length(), MAX_NAME_LENGTH)));
+          output, characterSet == null ? text.getBytes(UTF_8) : characterSet.encodeText(text));
     }
     output
         .writeByte(FIXED_FIELDS_LENGTH)

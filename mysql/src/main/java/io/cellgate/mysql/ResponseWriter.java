@@ -28,7 +28,7 @@ public final class ResponseWriter {
 
   private final MysqlConnection connection;
   private final PacketWriter packets;
-  private @Nullable SingleByteCharacterSet characterSet;
+  private @Nullable ClientCharacterSet characterSet;
   private boolean isBinary;
 
   /** The {@link StatusFlags} of the current command, besides the session's. */
@@ -47,8 +47,8 @@ public final class ResponseWriter {
     this.packets = packets;
   }
 
-  /** Sets the character set of text in result sets. Null stands for UTF-8. */
-  public void setCharacterSet(@Nullable SingleByteCharacterSet characterSet) {
+  /** Sets the character set of result sets and errors. Null stands for utf8mb4. */
+  public void setCharacterSet(@Nullable ClientCharacterSet characterSet) {
     this.characterSet = characterSet;
   }
 
@@ -87,7 +87,7 @@ public final class ResponseWriter {
   public void writeRow(ResultColumns columns, byte[] row, int offset, int length) {
     if (cursor != null) {
       cursor.addRow(row, offset, length);
-    } else if (characterSet == null) {
+    } else if (characterSet == null || !characterSet.mayChangeRow(row, offset, length)) {
       writeRowPacket(columns, row, offset, length);
     } else {
       byte[] converted = characterSet.convertRow(columns, row, offset);
@@ -186,7 +186,7 @@ public final class ResponseWriter {
         .beginPacket()
         .writeByte(ERROR_HEADER)
         .writeShortLE(error.getCode())
-        .writeCharSequence(text, UTF_8);
+        .writeBytes(characterSet == null ? text.getBytes(UTF_8) : characterSet.encodeText(text));
     packets.endPacket();
   }
 
@@ -207,7 +207,7 @@ public final class ResponseWriter {
 
   private void writeDefinitions(ResultColumns columns) {
     packets.writePackets(
-        (characterSet == null ? columns : characterSet.convertColumns(columns)).getPackets());
+        characterSet == null ? columns.getPackets() : columns.getPackets(characterSet));
   }
 
   private void writeColumns(ResultColumns columns) {

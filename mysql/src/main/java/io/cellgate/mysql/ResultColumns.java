@@ -1,5 +1,7 @@
 package io.cellgate.mysql;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -13,14 +15,22 @@ public final class ResultColumns {
   private final byte[] packets;
   private final int lastFloatIndex;
 
+  /** By the ordinal of a character set. Threads that race store equal values. */
+  private final AtomicReferenceArray<byte @Nullable []> convertedPackets =
+      new AtomicReferenceArray<>(ClientCharacterSet.values().length);
+
   public ResultColumns(List<ColumnDefinition> columns) {
+    this(columns, null);
+  }
+
+  private ResultColumns(List<ColumnDefinition> columns, @Nullable ClientCharacterSet characterSet) {
     definitions = List.copyOf(columns);
     lastFloatIndex =
         columns.stream().map(ColumnDefinition::type).toList().lastIndexOf(FieldType.FLOAT);
     ByteBuf output = Unpooled.buffer();
     for (ColumnDefinition column : columns) {
       int start = output.writerIndex();
-      column.writeTo(output.writeIntLE(0));
+      column.writeTo(output.writeIntLE(0), characterSet);
       output.setMediumLE(start, output.writerIndex() - start - PacketDecoder.HEADER_LENGTH);
     }
     packets = ByteBufUtil.getBytes(output);
@@ -43,5 +53,15 @@ public final class ResultColumns {
   /** Returns one packet per column, without sequence ids. */
   byte[] getPackets() {
     return packets;
+  }
+
+  byte[] getPackets(ClientCharacterSet characterSet) {
+    byte[] converted = convertedPackets.get(characterSet.ordinal());
+    if (converted == null) {
+      List<ColumnDefinition> columns = definitions.stream().map(characterSet::convertColumn).toList();
+      converted = new ResultColumns(columns, characterSet).packets;
+      convertedPackets.set(characterSet.ordinal(), converted);
+    }
+    return converted;
   }
 }

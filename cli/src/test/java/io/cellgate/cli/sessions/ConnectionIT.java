@@ -89,12 +89,48 @@ class ConnectionIT {
   }
 
   @Test
-  void textInAnotherCharacterSetIsRefused() throws IOException {
+  void unknownCharacterSetIsRefused() {
     assertThatThrownBy(() -> connect(28)).hasMessageStartingWith("ERROR 1235");
+  }
+
+  /** Like a shell in the C locale, the client announces latin1 and sends the bytes of UTF-8. */
+  @Test
+  void latin1TextIsConvertedUnlessItsBytesMatter() throws IOException {
+    observer.query("CREATE TABLE notes (id INT PRIMARY KEY, note VARCHAR(8))");
+    observer.query("CREATE TABLE files (id INT PRIMARY KEY, content BLOB)");
     try (CommandClient latin1 = connect(8)) {
-      assertThat(latin1.query(UTF8_TEXT)).startsWith("ERROR 1235");
+      latin1.query("INSERT INTO notes VALUES (1, 'é”')");
+      assertThat(observer.query("SELECT HEX(note) FROM notes")).contains("C383C2A9C3A2E282ACC29D");
+      assertThat(latin1.query("SELECT note FROM notes WHERE note = 'é”'"))
+          .startsWith(getRows(observer.query("SELECT 'é”'")));
+      assertThat(latin1.query(UTF8_TEXT)).startsWith("[<01>2]");
+      for (String statement :
+          List.of(
+              "INSERT INTO files VALUES (1, 'é')",
+              "SELECT LENGTH('é')",
+              "SELECT 'é' = 'e'",
+              "SELECT _utf8mb4'é'",
+              "SET @text = 'é'",
+              "CREATE USER ann IDENTIFIED BY 'é'")) {
+        assertThat(latin1.query(statement)).as(statement).startsWith("ERROR 1235");
+      }
       assertThat(latin1.query("SET NAMES utf8mb4; " + UTF8_TEXT)).contains("[<01>1]");
     }
+  }
+
+  @Test
+  void utf8mb3ClientGetsQuestionMarksForFourByteCharacters() throws IOException {
+    observer.query("CREATE TABLE notes (id INT PRIMARY KEY, note VARCHAR(8))");
+    observer.query("INSERT INTO notes VALUES (1, 'é😀€')");
+    try (CommandClient utf8mb3 = connect(33)) {
+      assertThat(utf8mb3.query("SELECT note FROM notes"))
+          .startsWith(getRows(observer.query("SELECT 'é?€'")));
+    }
+  }
+
+  private static String getRows(String response) {
+    assertThat(response).startsWith("[");
+    return response.substring(0, response.indexOf(']') + 1);
   }
 
   private void sendAndDisconnect(List<String> statements, boolean sendsQuit) throws IOException {

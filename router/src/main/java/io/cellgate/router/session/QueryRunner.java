@@ -3,6 +3,7 @@ package io.cellgate.router.session;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.cellgate.sql.type.TypeFamily;
 import io.cellgate.sql.ast.ShowStatement;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
@@ -253,6 +254,10 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
     CompiledPlan compiled = bound.compiled();
     plan = compiled.plan();
     catalogChecks.checkUsedTables(plan);
+    if (state.isStatementConverted && hasBinaryColumn(plan)) {
+      // MySQL would store or compare the latin1 bytes.
+      throw SessionState.createCharacterSetError("for a table with a binary column");
+    }
     columns = compiled.columns();
     Plan.Access access = compiled.plan().getAccess();
     ShardSession session =
@@ -261,6 +266,12 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
     boolean commits = usesShards && transaction.isCommittedByStatement();
     ExecutionContext context = new ExecutionContext(state, session, commits, bound.values());
     return Execution.create(compiled.plan(), context, this, this);
+  }
+
+  private static boolean hasBinaryColumn(Plan plan) {
+    return plan.tables().stream()
+        .flatMap(table -> table.definition().columns().stream())
+        .anyMatch(column -> column.type().getFamily() == TypeFamily.BYTES);
   }
 
   private void retryStatement() {

@@ -1,5 +1,7 @@
 package io.cellgate.router.session;
 
+import io.cellgate.sql.parser.ConvertedText;
+import io.cellgate.mysql.ClientCharacterSet;
 import io.cellgate.core.auth.PasswordHash;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
@@ -243,17 +245,27 @@ final class Session implements CommandHandler {
         responder.getStatementText());
   }
 
-  /** A literal's bytes can end up as text or as a BLOB, so no conversion is right for both. */
+  private boolean needsConversion(byte[] text, int start, int end) {
+    return state.getSettings().isSingleByte
+        && IntStream.range(start, end).anyMatch(index -> text[index] < 0);
+  }
+
   private void checkCharacterSet(byte[] text, int start, int end) {
-    if (state.getSettings().acceptsOnlyAscii
-        && IntStream.range(start, end).anyMatch(index -> text[index] < 0)) {
-      throw SqlError.unsupported(
-          "non-ASCII text from a latin1 or ascii client; use SET NAMES utf8mb4, or --default-character-set=utf8mb4");
+    if (needsConversion(text, start, end)) {
+      throw SessionState.createCharacterSetError("in a prepared statement");
     }
   }
 
+  private byte[] convertStatement(byte[] text, int start, int end) {
+    byte[] converted = ClientCharacterSet.convertFromLatin1(text, start, end);
+    if (!state.getSettings().isLatin1() || !ConvertedText.keepsMeaning(converted)) {
+      throw SessionState.createCharacterSetError("in this position");
+    }
+    return converted;
+  }
+
   private void checkCharacterSet(@Nullable Object[] parameters) {
-    if (state.getSettings().acceptsOnlyAscii) {
+    if (state.getSettings().isSingleByte) {
       for (Object parameter : parameters) {
         byte[] bytes = parameter == null ? new byte[0] : TextFormat.toBytes(parameter);
         checkCharacterSet(bytes, 0, bytes.length);
@@ -265,7 +277,6 @@ final class Session implements CommandHandler {
     NormalizedStatement normalized =
         state.loop.normalizer.normalize(payload, offset, payload.length);
     int nextOffset = normalized.getNextOffset();
-    checkCharacterSet(payload, offset, nextOffset);
     state.setPreparedCollation(null);
     if (nextOffset < payload.length) {
       if (!connection.allowsMultiStatements()) {
@@ -274,13 +285,23 @@ final class Session implements CommandHandler {
       }
       responder.setNextStatement(() -> executeText(payload, nextOffset));
     }
+    state.isStatementConverted = needsConversion(payload, offset, nextOffset);
+    if (state.isStatementConverted) {
+      byte[] text = convertStatement(payload, offset, nextOffset);
+      executeNormalized(state.loop.normalizer.normalize(text, 0, text.length), text, 0);
+    } else {
+      executeNormalized(normalized, payload, offset);
+    }
+  }
+
+  private void executeNormalized(NormalizedStatement normalized, byte[] text, int offset) {
     StatementTemplate template = server.statements.getTemplate(normalized, state.getDatabase());
     List<Literal> literals = normalized.getParameters();
     @Nullable Object[] parameters = new Object[literals.size()];
     for (int index = 0; index < parameters.length; index++) {
       parameters[index] = Literals.toValue(literals.get(index));
     }
-    responder.beginStatement(template.getStatement(), payload, offset, nextOffset);
+    responder.beginStatement(template.getStatement(), text, offset, normalized.getNextOffset());
     dispatcher.execute(template, parameters, normalized.getPositionToken());
   }
 
@@ -352,6 +373,7 @@ final class Session implements CommandHandler {
     public void execute(@Nullable Object[] parameters) {
       try {
         checkCharacterSet(parameters);
+        state.isStatementConverted = false;
         state.setPreparedCollation(collation);
         StatementTemplate template = cachedTemplate.get();
         if (template == null) {

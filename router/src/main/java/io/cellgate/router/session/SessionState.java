@@ -1,5 +1,6 @@
 package io.cellgate.router.session;
 
+import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.position.PositionToken;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.EventLoop;
@@ -48,6 +49,9 @@ public final class SessionState implements StatementEnvironment, VariableReader 
 
   /** Whether a dump file's LOCK TABLES, which locks nothing, has not been unlocked yet. */
   boolean isLoadingTable;
+
+  /** Whether the running statement had non-ASCII latin1 text, and is now UTF-8. */
+  boolean isStatementConverted;
 
   private SessionSettings settings;
   private Principal principal = Principal.NONE;
@@ -122,6 +126,12 @@ public final class SessionState implements StatementEnvironment, VariableReader 
 
   Principal getPrincipal() {
     return principal;
+  }
+
+  static DatabaseException createCharacterSetError(String context) {
+    return SqlError.unsupported(
+        "non-ASCII text from a latin1 or ascii client %s; use SET NAMES utf8mb4, or --default-character-set=utf8mb4"
+            .formatted(context));
   }
 
   /** Looks the account up each time, so that REVOKE and DROP USER affect open connections. */

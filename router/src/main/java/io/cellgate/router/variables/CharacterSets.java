@@ -1,6 +1,6 @@
 package io.cellgate.router.variables;
 
-import io.cellgate.mysql.SingleByteCharacterSet;
+import io.cellgate.mysql.ClientCharacterSet;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.type.Collation;
 import java.util.HashMap;
@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The character sets and collations of a connection, by MySQL's names. */
 final class CharacterSets {
-  /** On ASCII, the only text that a latin1 client may send, it equals utf8mb4_general_ci. */
+  /** On ASCII, the only literals that are compared by it, it equals utf8mb4_general_ci. */
   private static final String LATIN1_COLLATION = "latin1_swedish_ci";
 
   private static final Map<Integer, String> COLLATIONS_BY_ID =
@@ -67,11 +67,14 @@ final class CharacterSets {
         : Collation.forName(name).getSuperset();
   }
 
-  /** Returns null for a {@code characterSet} that is UTF-8, or that asks for no conversion. */
-  static @Nullable SingleByteCharacterSet findSingleByteSet(@Nullable Object characterSet) {
-    return "latin1".equals(characterSet)
-        ? SingleByteCharacterSet.LATIN1
-        : "ascii".equals(characterSet) ? SingleByteCharacterSet.ASCII : null;
+  /** Returns null for a {@code characterSet} that is utf8mb4, or that asks for no conversion. */
+  static @Nullable ClientCharacterSet findClientSet(@Nullable Object characterSet) {
+    return switch (String.valueOf(characterSet)) {
+      case "latin1" -> ClientCharacterSet.LATIN1;
+      case "ascii" -> ClientCharacterSet.ASCII;
+      case "utf8mb3" -> ClientCharacterSet.UTF8MB3;
+      default -> null;
+    };
   }
 
   static String convertCharacterSet(String name, @Nullable Object value) {

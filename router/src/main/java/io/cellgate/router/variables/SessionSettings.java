@@ -6,7 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.shard.CutOptions.Recency;
 import io.cellgate.core.shard.IsolationLevel;
-import io.cellgate.mysql.SingleByteCharacterSet;
+import io.cellgate.mysql.ClientCharacterSet;
 import io.cellgate.router.variables.SystemVariables.Definition;
 import io.cellgate.sql.type.Collation;
 import io.cellgate.sql.type.Values;
@@ -35,8 +35,8 @@ public final class SessionSettings {
   public final long selectLimit;
   public final Collation connectionCollation;
 
-  /** Whether statements are in latin1 or ascii, which is not converted to UTF-8. */
-  public final boolean acceptsOnlyAscii;
+  /** Whether statements or their literals are in latin1 or ascii. */
+  public final boolean isSingleByte;
 
   private final SystemVariables variables;
   private final Map<String, @Nullable Object> changedValues;
@@ -68,10 +68,9 @@ public final class SessionSettings {
     selectLimit =
         getValue(SystemVariables.SELECT_LIMIT) instanceof Long limit ? limit : Long.MAX_VALUE;
     connectionCollation = CharacterSets.getCollation(getText(SystemVariables.COLLATION_CONNECTION));
-    acceptsOnlyAscii =
-        CharacterSets.findSingleByteSet(getValue(SystemVariables.CHARACTER_SET_CLIENT)) != null
-            || CharacterSets.findSingleByteSet(getValue(SystemVariables.CHARACTER_SET_CONNECTION))
-                != null;
+    isSingleByte =
+        !getText(SystemVariables.CHARACTER_SET_CLIENT).startsWith("utf8")
+            || !getText(SystemVariables.CHARACTER_SET_CONNECTION).startsWith("utf8");
   }
 
   public SystemVariables getVariables() {
@@ -107,9 +106,14 @@ public final class SessionSettings {
     return withValues(CharacterSets.getNamesValues(CharacterSets.getCollationName(collationId)));
   }
 
-  /** Returns null if results are UTF-8. */
-  public @Nullable SingleByteCharacterSet getResultCharacterSet() {
-    return CharacterSets.findSingleByteSet(getValue(SystemVariables.CHARACTER_SET_RESULTS));
+  /** Returns null if results are utf8mb4. */
+  public @Nullable ClientCharacterSet getResultCharacterSet() {
+    return CharacterSets.findClientSet(getValue(SystemVariables.CHARACTER_SET_RESULTS));
+  }
+
+  public boolean isLatin1() {
+    return getText(SystemVariables.CHARACTER_SET_CLIENT).equals("latin1")
+        && getText(SystemVariables.CHARACTER_SET_CONNECTION).equals("latin1");
   }
 
   public boolean isTracked(String name) {
