@@ -1,11 +1,11 @@
 package io.cellgate.mysql;
 
 import static io.cellgate.mysql.WireFormat.writeLengthEncoded;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
-import org.jspecify.annotations.Nullable;
+
 import io.netty.buffer.ByteBuf;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Describes a result column to the client.

@@ -1,11 +1,11 @@
 package io.cellgate.mysql;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
 
 /** The columns of a result set, encoded once for every execution of a statement. Immutable. */
 public final class ResultColumns {
@@ -58,7 +58,8 @@ public final class ResultColumns {
   byte[] getPackets(ClientCharacterSet characterSet) {
     byte[] converted = convertedPackets.get(characterSet.ordinal());
     if (converted == null) {
-      List<ColumnDefinition> columns = definitions.stream().map(characterSet::convertColumn).toList();
+      List<ColumnDefinition> columns =
+          definitions.stream().map(characterSet::convertColumn).toList();
       converted = new ResultColumns(columns, characterSet).packets;
       convertedPackets.set(characterSet.ordinal(), converted);
     }

@@ -2,13 +2,13 @@ package io.cellgate.node.read;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.cellgate.replication.RecoveryEpoch;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.node.service.Call;
 import io.cellgate.node.service.MemoryBudget;
 import io.cellgate.node.service.NodeContext;
 import io.cellgate.node.service.ReplicaScope;
 import io.cellgate.node.state.ShardState;
+import io.cellgate.replication.RecoveryEpoch;
 import io.cellgate.storage.Checkpoint;
 import io.cellgate.storage.Engine;
 import io.cellgate.storage.EngineCorruptedException;

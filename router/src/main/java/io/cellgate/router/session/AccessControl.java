@@ -1,8 +1,7 @@
 package io.cellgate.router.session;
 
-import io.cellgate.sql.catalog.Account;
-import io.cellgate.core.shard.LockMode;
 import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.shard.LockMode;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.AccessLevel;
 import io.cellgate.sql.ast.DdlStatement;
@@ -10,6 +9,7 @@ import io.cellgate.sql.ast.Select;
 import io.cellgate.sql.ast.SessionStatement;
 import io.cellgate.sql.ast.ShowStatement;
 import io.cellgate.sql.ast.Statement;
+import io.cellgate.sql.catalog.Account;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 

@@ -1,10 +1,9 @@
 package io.cellgate.router.session;
 
-import io.cellgate.sql.parser.ConvertedText;
-import io.cellgate.mysql.ClientCharacterSet;
 import io.cellgate.core.auth.PasswordHash;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
+import io.cellgate.mysql.ClientCharacterSet;
 import io.cellgate.mysql.CommandHandler;
 import io.cellgate.mysql.MysqlConnection;
 import io.cellgate.mysql.PreparedStatement;
@@ -19,6 +18,7 @@ import io.cellgate.sql.ast.SessionStatement;
 import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.catalog.Account;
 import io.cellgate.sql.catalog.Catalog;
+import io.cellgate.sql.parser.ConvertedText;
 import io.cellgate.sql.parser.NormalizedStatement;
 import io.cellgate.sql.parser.ParsedStatement;
 import io.cellgate.sql.parser.Parser;

@@ -1,26 +1,26 @@
 package io.cellgate.simulation.scenario;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-import io.cellgate.transport.protocol.RetentionOptions;
-import io.cellgate.transport.protocol.Request;
-import io.cellgate.transport.protocol.Reply;
-import io.cellgate.simulation.workload.ListProgram;
-import io.cellgate.simulation.cluster.HostedReplica;
-import io.cellgate.core.shard.Cluster;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.core.shard.Cluster;
 import io.cellgate.node.Replica;
 import io.cellgate.simulation.cluster.ClusterConfig;
 import io.cellgate.simulation.cluster.DataDirectory;
+import io.cellgate.simulation.cluster.HostedReplica;
 import io.cellgate.simulation.cluster.Member;
 import io.cellgate.simulation.cluster.SimulatedCluster;
 import io.cellgate.simulation.cluster.SimulatedNode;
 import io.cellgate.simulation.fault.CommitStep;
 import io.cellgate.simulation.runtime.Machine;
 import io.cellgate.simulation.runtime.SimulatedProcess;
+import io.cellgate.simulation.workload.ListProgram;
 import io.cellgate.simulation.workload.Row;
+import io.cellgate.transport.protocol.Reply;
+import io.cellgate.transport.protocol.Request;
+import io.cellgate.transport.protocol.RetentionOptions;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.AfterEach;

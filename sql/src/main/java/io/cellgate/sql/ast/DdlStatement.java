@@ -62,7 +62,7 @@ public sealed interface DdlStatement extends Statement {
       TypeName type,
       @Nullable Boolean nullable,
       @Nullable Expression defaultValue,
-      boolean updatedToCurrentTimestamp,
+      @Nullable List<Expression> onUpdateArguments,
       boolean autoIncrement,
       String comment) {}
 

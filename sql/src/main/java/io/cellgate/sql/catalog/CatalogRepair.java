@@ -94,8 +94,8 @@ final class CatalogRepair {
     for (CatalogTable table : List.copyOf(editor.getObjects().tables.values())) {
       TableBuilder builder = new TableBuilder(table);
       // A running build would not notice that its entries on a shard were lost.
-      builder.removeIndexes(index -> !index.readable());
-      builder.resetIndexes(index -> lacksEntries(table, index));
+      builder.removeIndexes(index -> !index.readable() && !index.damaged());
+      builder.resetIndexes(index -> index.damaged() || lacksEntries(table, index));
       editor.putTable(builder);
       editor.findBuild(table).ifPresent(builds::add);
     }

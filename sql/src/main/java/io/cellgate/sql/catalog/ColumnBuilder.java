@@ -83,13 +83,14 @@ final class ColumnBuilder {
     }
     autoIncrement = spec.autoIncrement();
     nullable = !inPrimaryKey && !autoIncrement && !Boolean.FALSE.equals(spec.nullable());
-    onUpdateCurrentTimestamp = spec.updatedToCurrentTimestamp();
+    List<Expression> onUpdateArguments = spec.onUpdateArguments();
+    onUpdateCurrentTimestamp = onUpdateArguments != null;
     comment = Names.checkComment(spec.comment());
     if (autoIncrement && !isInteger(type)) {
       throw SqlError.INVALID_COLUMN_SPECIFIER.toException(
           "AUTO_INCREMENT column '" + name + "' must have an integer type");
     }
-    if (onUpdateCurrentTimestamp && !hasDateAndTime()) {
+    if (onUpdateArguments != null && !acceptsCurrentTimestamp(onUpdateArguments)) {
       throw SqlError.INVALID_ON_UPDATE.toException(
           "Invalid ON UPDATE clause for '" + name + "' column");
     }
@@ -124,10 +125,7 @@ final class ColumnBuilder {
       throw createInvalidDefaultError("an AUTO_INCREMENT column has none");
     } else if (expression instanceof Expression.Call call
         && call.name().equals("CURRENT_TIMESTAMP")) {
-      boolean matchesPrecision =
-          call.arguments().isEmpty()
-              || call.arguments().equals(List.of(Literal.ofLong(type.scale())));
-      if (!hasDateAndTime() || !matchesPrecision) {
+      if (!acceptsCurrentTimestamp(call.arguments())) {
         throw createInvalidDefaultError(
             "CURRENT_TIMESTAMP needs a DATETIME or TIMESTAMP of the same precision");
       }
@@ -144,6 +142,12 @@ final class ColumnBuilder {
     return this;
   }
 
+  ColumnBuilder dropDefault() {
+    defaultValue = null;
+    defaultKind = nullable ? DefaultKind.DROPPED : DefaultKind.NONE;
+    return this;
+  }
+
   /** Fixes the value that existing rows read for this new column, as MySQL would fill them. */
   ColumnBuilder fillExistingRows() {
     if (autoIncrement) {
@@ -153,7 +157,7 @@ final class ColumnBuilder {
         switch (defaultKind) {
           case VALUE -> defaultValue;
           case CURRENT_TIMESTAMP -> getCurrentTimestamp();
-          case NONE -> nullable ? null : getImplicitDefault();
+          case NONE, DROPPED -> nullable ? null : getImplicitDefault();
         };
     absentValue = defaultKind == DefaultKind.VALUE ? value : build().convertValue(value);
     return this;
@@ -224,8 +228,12 @@ final class ColumnBuilder {
         : type.getFamily().isStringOrBytes() ? "" : (Object) 0L;
   }
 
-  private boolean hasDateAndTime() {
-    return type.kind() == TypeKind.DATETIME || type.kind() == TypeKind.TIMESTAMP;
+  /** The precision in {@code arguments}, by default 0, must be the column's. */
+  private boolean acceptsCurrentTimestamp(List<Expression> arguments) {
+    return (type.kind() == TypeKind.DATETIME || type.kind() == TypeKind.TIMESTAMP)
+        && (arguments.isEmpty()
+            ? type.scale() == 0
+            : arguments.equals(List.of(Literal.ofLong(type.scale()))));
   }
 
   private static boolean isInteger(SqlType type) {

@@ -157,7 +157,10 @@ final class TableBuilder {
 
   void setColumnDefault(String columnName, @Nullable Expression defaultValue) {
     int column = claimOriginalColumn(columnName);
-    columns.set(column, new ColumnBuilder(columns.get(column)).setDefault(defaultValue).build());
+    ColumnBuilder builder = new ColumnBuilder(columns.get(column));
+    columns.set(
+        column,
+        (defaultValue == null ? builder.dropDefault() : builder.setDefault(defaultValue)).build());
   }
 
   /** Adds a write-only index. It replaces an unfinished one of the same name. */
@@ -207,12 +210,12 @@ final class TableBuilder {
     }
   }
 
-  /** Gives the selected indexes new ids, and so no entries, and makes them write-only. */
+  /** Gives the selected indexes new ids, and so no entries, and marks them as damaged. */
   void resetIndexes(Predicate<IndexDefinition> selector) {
     indexes.replaceAll(index ->
         selector.test(index)
             ? new IndexDefinition(
-                nextIndexId++, index.name(), index.columns(), index.unique(), false)
+                nextIndexId++, index.name(), index.columns(), index.unique(), false, true)
             : index);
   }
 

@@ -44,7 +44,7 @@ record InsertedRows(List<@Nullable Object[]> rows, InsertResult.@Nullable Failur
               convertValue(columns.get(assignment.column()), value, context.environment());
         }
         if (assignments.size() < values.length) {
-          fillOmittedColumns(columns, values);
+          fillOmittedColumns(columns, assignments, values);
         }
       } catch (DatabaseException e) {
         if (rows.isEmpty() || !InsertResult.isRowError(e)) {
@@ -58,14 +58,21 @@ record InsertedRows(List<@Nullable Object[]> rows, InsertResult.@Nullable Failur
   }
 
   private static void fillOmittedColumns(
-      List<ColumnDefinition> columns, @Nullable Object[] values) {
+      List<ColumnDefinition> columns,
+      List<ColumnAssignment> assignments,
+      @Nullable Object[] values) {
     for (int index = 0; index < values.length; index++) {
       ColumnDefinition column = columns.get(index);
-      if (values[index] == null && !column.hasDefault()) {
+      if (values[index] == null && !column.hasDefault() && !isAssigned(index, assignments)) {
         Warnings.raiseWarning(column.createNoDefaultError());
-        values[index] = Assignment.getImplicitDefault(column.type(), column.name());
+        values[index] =
+            column.nullable() ? null : Assignment.getImplicitDefault(column.type(), column.name());
       }
     }
+  }
+
+  private static boolean isAssigned(int column, List<ColumnAssignment> assignments) {
+    return assignments.stream().anyMatch(assignment -> assignment.column() == column);
   }
 
   private static @Nullable Object convertValue(

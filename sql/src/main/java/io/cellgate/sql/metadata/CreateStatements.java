@@ -116,7 +116,10 @@ final class CreateStatements {
               || type.kind() == TypeKind.BIT
               || (type.getFamily() == TypeFamily.BYTES && !defaultText.isEmpty());
       text.append(" DEFAULT ").append(literal ? defaultText : quoteString(defaultText));
-    } else if (column.nullable() && type.kind() != TypeKind.TEXT && type.kind() != TypeKind.BLOB) {
+    } else if (column.nullable()
+        && column.hasDefault()
+        && type.kind() != TypeKind.TEXT
+        && type.kind() != TypeKind.BLOB) {
       text.append(" DEFAULT NULL");
     }
     if (column.onUpdateCurrentTimestamp()) {

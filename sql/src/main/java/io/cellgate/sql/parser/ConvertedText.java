@@ -6,7 +6,6 @@ import io.cellgate.sql.ast.Literal;
 import io.cellgate.sql.ast.Select;
 import io.cellgate.sql.ast.Statement;
 import java.util.List;
-
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;

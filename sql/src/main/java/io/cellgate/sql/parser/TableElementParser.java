@@ -40,7 +40,7 @@ final class TableElementParser {
     String collation = type.collation();
     Boolean nullable = null;
     Expression defaultValue = null;
-    boolean updatedToCurrentTimestamp = false;
+    List<Expression> onUpdateArguments = null;
     boolean autoIncrement = false;
     String comment = "";
     while (true) {
@@ -51,10 +51,11 @@ final class TableElementParser {
       } else if (tokens.accept("DEFAULT")) {
         defaultValue = parseDefaultValue();
       } else if (tokens.accept("ON", "UPDATE")) {
-        if (!isCurrentTimestamp(expressions.parseUnary())) {
+        if (!(expressions.parseUnary() instanceof Expression.Call call
+            && isCurrentTimestamp(call))) {
           throw tokens.createSyntaxError("expected CURRENT_TIMESTAMP after ON UPDATE");
         }
-        updatedToCurrentTimestamp = true;
+        onUpdateArguments = call.arguments();
       } else if (tokens.accept("AUTO_INCREMENT")) {
         autoIncrement = true;
       } else if (tokens.accept("PRIMARY", "KEY") || tokens.accept("KEY")) {
@@ -80,13 +81,7 @@ final class TableElementParser {
             type.characterSet(),
             collation);
     return new ColumnSpec(
-        name,
-        collatedType,
-        nullable,
-        defaultValue,
-        updatedToCurrentTimestamp,
-        autoIncrement,
-        comment);
+        name, collatedType, nullable, defaultValue, onUpdateArguments, autoIncrement, comment);
   }
 
   /** Every synonym of CURRENT_TIMESTAMP is returned under that name. */
@@ -214,8 +209,7 @@ final class TableElementParser {
     tokens.refuse("CONSTRAINT", "CHECK constraints");
   }
 
-  private static boolean isCurrentTimestamp(Expression expression) {
-    return expression instanceof Expression.Call call
-        && Set.of("CURRENT_TIMESTAMP", "NOW", "LOCALTIME", "LOCALTIMESTAMP").contains(call.name());
+  private static boolean isCurrentTimestamp(Expression.Call call) {
+    return Set.of("CURRENT_TIMESTAMP", "NOW", "LOCALTIME", "LOCALTIMESTAMP").contains(call.name());
   }
 }

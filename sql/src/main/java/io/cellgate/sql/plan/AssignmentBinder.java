@@ -68,7 +68,7 @@ final class AssignmentBinder {
     return switch (definition.defaultKind()) {
       case VALUE -> new Constant(definition.defaultValue(), definition.type());
       case CURRENT_TIMESTAMP -> bindCurrentTimestamp(column);
-      case NONE -> {
+      case NONE, DROPPED -> {
         if (!definition.hasDefault()) {
           throw definition.createNoDefaultError();
         }

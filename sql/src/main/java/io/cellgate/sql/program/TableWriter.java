@@ -148,6 +148,11 @@ final class TableWriter {
   }
 
   private void putEntry(IndexDefinition index, byte[] key, byte[] primaryKey, Row row) {
+    if (index.damaged() && index.unique()) {
+      throw SqlError.INDEX_DAMAGED.toException(
+          "Unique index '%s' lost entries in a forced recovery, and cannot check new keys until it is rebuilt; see SHOW INDEX"
+              .formatted(index.name()));
+    }
     if (!index.readable() && index.unique() && view.getForUpdate(key) != null) {
       UniqueViolations.recordViolation(view, table, index, row);
     } else {

@@ -44,10 +44,11 @@ public record ColumnDefinition(
 
   /** Returns whether INSERT may omit this column. An ENUM defaults to its first member. */
   public boolean hasDefault() {
-    return defaultKind != DefaultKind.NONE
-        || nullable
-        || autoIncrement
-        || type.kind() == TypeKind.ENUM;
+    return switch (defaultKind) {
+      case VALUE, CURRENT_TIMESTAMP -> true;
+      case NONE -> nullable || autoIncrement || type.kind() == TypeKind.ENUM;
+      case DROPPED -> false;
+    };
   }
 
   public DatabaseException createNoDefaultError() {

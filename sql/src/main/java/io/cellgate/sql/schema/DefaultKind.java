@@ -5,5 +5,7 @@ public enum DefaultKind {
   /** No clause: a nullable column defaults to NULL, and any other needs a value. */
   NONE,
   VALUE,
-  CURRENT_TIMESTAMP
+  CURRENT_TIMESTAMP,
+  /** After DROP DEFAULT, a nullable column needs a value too. */
+  DROPPED
 }

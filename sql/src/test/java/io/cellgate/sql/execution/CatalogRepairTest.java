@@ -71,6 +71,27 @@ class CatalogRepairTest {
   }
 
   @Test
+  void uniqueIndexRefusesNewKeysUntilItIsRebuilt() {
+    database.run("CREATE TABLE u (owner INT, id INT, code INT, PRIMARY KEY (owner, id))");
+    IntStream.range(0, 30)
+        .forEach(owner ->
+            database.run("INSERT INTO u VALUES (%1$d, 1, 7), (%1$d, 2, 7)".formatted(owner)));
+    savedEntries = IntStream.range(0, SHARD_COUNT).mapToObj(database.cluster::getEntries).toList();
+    database.run("DELETE FROM u WHERE id = 2");
+    database.run("CREATE UNIQUE INDEX by_code ON u (owner, code)");
+    revertShard(1);
+
+    repairCatalog();
+
+    assertThatThrownBy(() -> database.run("INSERT IGNORE INTO u VALUES (1, 3, 7)"))
+        .hasMessageContaining("'by_code' lost entries");
+    database.run("DELETE FROM u WHERE id = 2");
+    database.run("CREATE UNIQUE INDEX by_code ON u (owner, code)");
+    assertThatThrownBy(() -> database.run("INSERT INTO u VALUES (1, 3, 7)"))
+        .hasMessageContaining("Duplicate entry");
+  }
+
+  @Test
   void replacesCachedCatalogThatEveryShardHasLost() {
     database.run("CREATE TABLE lost (id INT PRIMARY KEY)");
     IntStream.range(0, SHARD_COUNT).forEach(this::revertShard);
