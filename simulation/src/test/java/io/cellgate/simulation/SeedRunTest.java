@@ -37,6 +37,7 @@ final class SeedRunTest {
             "replication_snapshots_installed_total",
             "replication_primary_transfers_total",
             "node_outcome_horizons_total",
+            "simulation_replica_rebuilds_total",
             "node_fences_total",
             "node_cuts_received_total",
             "router_reads_cached_total",

@@ -1,5 +1,6 @@
 package io.cellgate.simulation.cluster;
 
+import java.util.ArrayList;
 import io.cellgate.simulation.runtime.SimulatedDisk;
 import io.cellgate.simulation.runtime.SimulatedEngineFiles;
 import java.util.List;
@@ -11,6 +12,12 @@ public record DataDirectory(SimulatedDisk log, List<SimulatedEngineFiles> engine
     return new DataDirectory(
         new SimulatedDisk(),
         Stream.generate(SimulatedEngineFiles::new).limit(replicaCount).toList());
+  }
+
+  DataDirectory withEmptyEngine(int index) {
+    List<SimulatedEngineFiles> newEngines = new ArrayList<>(engines);
+    newEngines.set(index, new SimulatedEngineFiles());
+    return new DataDirectory(log, newEngines);
   }
 
   public void setFull(boolean full) {

@@ -1,5 +1,6 @@
 package io.cellgate.simulation.cluster;
 
+import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.node.NodeStatus;
 import io.cellgate.node.Replica;
@@ -18,6 +19,7 @@ public final class HostedReplica {
   private final int indexInNode;
   private @Nullable Instance instance;
   private boolean lostData;
+  private boolean hadCorruptedEngine;
 
   HostedReplica(SimulatedNode node, ReplicaSpec spec, int indexInNode) {
     this.node = node;
@@ -45,7 +47,7 @@ public final class HostedReplica {
     return node.getData().engines().get(indexInNode);
   }
 
-  /** Returns the replica's status, or null unless its process is running. */
+  /** Returns the replica's status, or null unless it is running. */
   public @Nullable NodeStatus findStatus() {
     return instance != null && instance.process().isRunning()
         ? instance.replica().getStatus()
@@ -60,16 +62,28 @@ public final class HostedReplica {
     }
   }
 
-  /** Returns whether the replica lost data and has not been seen verified since. */
+  /** Makes the engine report corruption after {@code operationCount} operations, until cancelled. */
+  public Cancellable corruptEngine(int operationCount) {
+    hadCorruptedEngine = true;
+    return getEngineFiles().corruptAfter(operationCount);
+  }
+
+  boolean hasHadCorruptedEngine() {
+    return hadCorruptedEngine;
+  }
+
+  /** Returns whether the replica is about to lose data, or has and was not seen verified since. */
   public boolean isMissingData() {
     if (lostData) {
       NodeStatus status = findStatus();
       lostData = status == null || status.role() == NodeStatus.Role.RECOVERING;
     }
-    return lostData;
+    return lostData || getEngineFiles().isCorrupted();
   }
 
+  /** Records that the replica has stopped, and lacks data at its next start. */
   void recordDataLoss() {
+    instance = null;
     lostData = true;
   }
 

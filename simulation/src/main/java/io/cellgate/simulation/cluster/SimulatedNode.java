@@ -1,11 +1,11 @@
 package io.cellgate.simulation.cluster;
 
+import io.cellgate.storage.EngineCorruptedException;
 import io.cellgate.core.position.PositionClock;
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.node.Node;
 import io.cellgate.replication.LogCorruptedException;
 import io.cellgate.replication.NodeReplication;
-import io.cellgate.replication.ReplicatedLog;
 import io.cellgate.replication.disk.Disk;
 import io.cellgate.simulation.runtime.Machine;
 import io.cellgate.simulation.runtime.SimulatedDisk;
@@ -43,6 +43,10 @@ public final class SimulatedNode extends Member {
     return replicas;
   }
 
+  HostedReplica getReplica(ReplicaSpec spec) {
+    return replicas.get(specs.indexOf(spec));
+  }
+
   public DataDirectory getData() {
     return data;
   }
@@ -61,9 +65,25 @@ public final class SimulatedNode extends Member {
     replicas.forEach(HostedReplica::recordDataLoss);
   }
 
+  /** Returns an action that reverts the machine to its present disks, tmpfs and clock. */
+  public Runnable createMachineSnapshot() {
+    DataDirectory oldData = data.createBackup();
+    SimulatedDisk oldRollbackRecord = rollbackRecord.createBackup();
+    Runnable revertMachine = getMachine().createSnapshot();
+    return () -> {
+      revertMachine.run();
+      replaceData(oldData);
+      rollbackRecord = oldRollbackRecord;
+    };
+  }
+
   /** Kills the process and empties its data directory. */
   public void wipeData() {
     replaceData(DataDirectory.createEmpty(replicas.size()));
+  }
+
+  void wipeEngine(HostedReplica replica) {
+    data = data.withEmptyEngine(replicas.indexOf(replica));
   }
 
   /** Kills the process and inverts one bit of its log directory. */
@@ -103,36 +123,20 @@ public final class SimulatedNode extends Member {
                 cluster.getCounters()),
             cluster.getConfig().replication(),
             createCluster);
-    for (HostedReplica replica : replicas) {
-      ReplicaSpec spec = replica.getSpec();
-      replica.recordStart(
-          process,
-          node.startReplica(
-              spec,
-              replica.getEngineFiles().open(process),
-              endpoint -> observeLog(spec, replication.createLogFactory(spec, endpoint))));
-    }
+    new NodeProgram(this, process, node, replication).startReplicas();
     startedProcess = process;
   }
 
-  private ReplicatedLog.Factory observeLog(ReplicaSpec spec, ReplicatedLog.Factory factory) {
-    return ObservedLog.wrap(
-        factory,
-        spec.id(),
-        cluster.getPrimaryCheck(spec.shard()),
-        (position, command) ->
-            cluster.getDurabilityCheck().recordFragmented(spec.shard(), position, command));
-  }
-
-  /** Does what the node command does with a corrupted log. A torn tail must never look like one. */
+  /** Does what the node command does with corrupted data. A torn tail must never look like that. */
   private void handleException(SimulatedProcess process, RuntimeException exception) {
-    if (exception instanceof LogCorruptedException && data.log().isCorrupted()) {
+    if ((exception instanceof LogCorruptedException && data.log().isCorrupted())
+ || (exception instanceof EngineCorruptedException && replicas.size() == 1)) {
       wipeData();
       start();
     } else if (exception instanceof UncheckedIOException
-        && data.log().isFull()
+        && data.log().hasWriteErrors()
         && !process.equals(startedProcess)) {
-      // A node cannot create its log on a full disk. It exits, and is started again later.
+      // A node cannot create its log on a failing disk. It exits, and is started again later.
       crash();
     } else {
       process.reportException(exception);

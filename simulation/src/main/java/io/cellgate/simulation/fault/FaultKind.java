@@ -43,10 +43,22 @@ public enum FaultKind {
   /** A machine stops with its monotonic clock, and its wall clock is corrected when it resumes. */
   SUSPENSION,
   /** The wall clock of some or all machines is set, forward or back. */
-  WALL_CLOCK_STEP;
+  WALL_CLOCK_STEP,
+  /** A machine returns to a snapshot, which includes its rollback-detection record and its clock. */
+  REVERTED_MACHINE,
+  /** Syncs of the log fail, and the kernel drops the writes that they covered. */
+  SYNC_FAILURE,
+  /** An engine reports a bad checksum, and its replica is rebuilt while the node's others serve. */
+  CORRUPT_ENGINE;
 
   long getMinDurationNanos() {
-    return SECONDS.toNanos(this == DEPOSED_PRIMARY ? 4 : this == LONG_IN_DOUBT ? 6 : 0);
+    return SECONDS.toNanos(
+        switch (this) {
+          case REVERTED_MACHINE -> 2;
+          case DEPOSED_PRIMARY -> 4;
+          case LONG_IN_DOUBT -> 6;
+          default -> 0;
+        });
   }
 
   public String getCounterName() {

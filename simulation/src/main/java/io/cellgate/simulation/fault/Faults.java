@@ -3,6 +3,8 @@ package io.cellgate.simulation.fault;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.cellgate.simulation.runtime.SimulatedProcess;
+import io.cellgate.simulation.runtime.SimulatedDisk;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.simulation.cluster.DataDirectory;
 import io.cellgate.simulation.cluster.HostedReplica;
@@ -78,6 +80,9 @@ final class Faults {
               targets.drawMembers(),
               member -> member.getMachine().suspend(/* keepsWallClock= */ true));
       case WALL_CLOCK_STEP -> stepWallClocks();
+      case REVERTED_MACHINE -> applyToEach(targets.drawNodes(), this::revertLater);
+      case SYNC_FAILURE -> applyToEach(targets.drawNodes(), this::failSyncs);
+      case CORRUPT_ENGINE -> applyToEach(targets.drawReplicas(), this::corruptEngine);
     };
   }
 
@@ -167,6 +172,12 @@ final class Faults {
     return () -> data.setFull(false);
   }
 
+  private Cancellable failSyncs(SimulatedNode node) {
+    SimulatedDisk log = node.getData().log();
+    log.failSyncs(1 << random.nextInt(4));
+    return () -> log.failSyncs(0);
+  }
+
   private static Cancellable stallEngine(HostedReplica replica) {
     SimulatedEngineFiles files = replica.getEngineFiles();
     files.setStalled(true);
@@ -182,6 +193,21 @@ final class Faults {
   private Cancellable restoreLater(SimulatedNode node) {
     DataDirectory backup = node.getData().createBackup();
     return () -> loseData(node, () -> node.replaceData(drawRestored(backup, node))).cancel();
+  }
+
+  private Cancellable revertLater(SimulatedNode node) {
+    SimulatedProcess process = node.getMachine().getProcess();
+    if (process == null || !process.isRunning()) {
+      return Cancellable.NONE;
+    }
+    Runnable revert = node.createMachineSnapshot();
+    // A revert of less than a second is undetectable.
+    long earliestTime = scheduler.getTime() + FaultKind.REVERTED_MACHINE.getMinDurationNanos();
+    return () -> {
+      if (scheduler.getTime() >= earliestTime) {
+        loseData(node, revert).cancel();
+      }
+    };
   }
 
   /** Sometimes restores only the log or only some engines, as a careless copy of files does. */
@@ -222,6 +248,12 @@ final class Faults {
     scheduler.trace("fault corrupts the disk of " + node);
     corruption.run();
     return restart;
+  }
+
+  private Cancellable corruptEngine(HostedReplica replica) {
+    return canLoseData(replica)
+        ? replica.corruptEngine(random.nextInt(1 << random.nextInt(7)))
+        : Cancellable.NONE;
   }
 
   private boolean canLoseData(HostedReplica replica) {

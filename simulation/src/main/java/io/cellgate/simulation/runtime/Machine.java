@@ -93,6 +93,22 @@ public final class Machine {
     wallClockOffset += keepsWallClock ? nanos : 0;
   }
 
+  /**
+   * Returns an action that reverts the machine to the present boot and monotonic time. The wall
+   * clock is corrected at once, as by a guest agent.
+   */
+  public Runnable createSnapshot() {
+    long clockTime = readClock();
+    long realTime = scheduler.getTime();
+    long oldWallClockOffset = wallClockOffset;
+    return () -> {
+      powerOff();
+      powered = true;
+      clockOrigin -= readClock() - clockTime;
+      wallClockOffset = oldWallClockOffset + (scheduler.getTime() - realTime);
+    };
+  }
+
   /** Stops the running process and the monotonic clock, until the result is cancelled. */
   public Cancellable suspend(boolean keepsWallClock) {
     SimulatedProcess suspended = getProcess();

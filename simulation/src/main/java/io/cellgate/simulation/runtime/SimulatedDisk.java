@@ -23,12 +23,18 @@ public final class SimulatedDisk {
   private boolean full;
   private boolean corrupted;
   private int failingSyncCount;
+  private boolean hasFailedSync;
 
   /** Returns the disk as {@code process} sees it. {@code syncListener} gets each durable write. */
   public Disk attach(SimulatedProcess process, Consumer<byte[]> syncListener) {
+    hasFailedSync = false;
     // A power loss can leave bytes durable that no sync covered.
     durableFiles.values().forEach(file -> syncListener.accept(file.readDurableBytes()));
     return new Attachment(process, syncListener);
+  }
+
+  public long getSizeBytes() {
+    return files.values().stream().mapToLong(file -> file.getContent().getSize()).sum();
   }
 
   public boolean isFull() {
@@ -42,6 +48,11 @@ public final class SimulatedDisk {
   /** Makes the next {@code count} syncs of files fail with EIO. */
   public void failSyncs(int count) {
     failingSyncCount = count;
+  }
+
+  /** Returns whether a sync of the present process has failed, or the disk is full. */
+  public boolean hasWriteErrors() {
+    return full || hasFailedSync;
   }
 
   public void losePower(RandomGenerator random) {
@@ -185,6 +196,7 @@ public final class SimulatedDisk {
         process.beginDiskOperation();
         if (failingSyncCount > 0) {
           failingSyncCount--;
+          hasFailedSync = true;
           getFile().discardUnsyncedWrites();
           throw new IOException("Input/output error");
         }

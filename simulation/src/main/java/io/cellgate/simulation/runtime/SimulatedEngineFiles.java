@@ -1,5 +1,6 @@
 package io.cellgate.simulation.runtime;
 
+import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.node.state.ForwardingCursor;
@@ -29,6 +30,9 @@ public final class SimulatedEngineFiles {
   private boolean full;
   private boolean stalled;
 
+  /** The operations that succeed before all report corruption, or -1 for healthy files. */
+  private int intactOperationCount = -1;
+
   /** Opens the engine, as {@code process} does at its start. */
   public Engine open(SimulatedProcess process) {
     flushPrefix(process.getRandom().nextInt(unflushedBatches.size() + 1));
@@ -48,6 +52,24 @@ public final class SimulatedEngineFiles {
   /** Makes every scan of the checkpoints that exist now find a bad checksum. */
   public void corruptCheckpoints() {
     corruptedCheckpoints.addAll(storedCheckpoints);
+  }
+
+  /** Makes all operations after the next {@code operationCount} find a bad checksum. */
+  public Cancellable corruptAfter(int operationCount) {
+    intactOperationCount = operationCount;
+    return () -> intactOperationCount = -1;
+  }
+
+  public boolean isCorrupted() {
+    return intactOperationCount >= 0;
+  }
+
+  private void verifyChecksum() {
+    if (intactOperationCount == 0) {
+      throw new EngineCorruptedException("block checksum mismatch", null);
+    } else if (intactOperationCount > 0) {
+      intactOperationCount--;
+    }
   }
 
   /** Makes writes fail as they do while compaction is behind. */
@@ -81,17 +103,20 @@ public final class SimulatedEngineFiles {
 
     @Override
     public byte @Nullable [] get(byte[] key) {
+      verifyChecksum();
       return current.get(key);
     }
 
     @Override
     public Cursor scan(KeyRange range, boolean descending) {
+      verifyChecksum();
       return countCursor(current.scan(range, descending));
     }
 
     @Override
     public boolean tryWrite(List<Write> writes, List<KeyRange> deletedRanges) {
       process.beginDiskOperation();
+      verifyChecksum();
       if (full || stalled) {
         return false;
       }
@@ -104,6 +129,7 @@ public final class SimulatedEngineFiles {
     @Override
     public void flush() {
       beginFileWrite();
+      verifyChecksum();
       flushPrefix(unflushedBatches.size());
     }
 
@@ -114,11 +140,13 @@ public final class SimulatedEngineFiles {
       return new Snapshot() {
         @Override
         public byte @Nullable [] get(byte[] key) {
+          verifyChecksum();
           return snapshot.get(key);
         }
 
         @Override
         public Cursor scan(KeyRange range, boolean descending) {
+          verifyChecksum();
           return countCursor(snapshot.scan(range, descending));
         }
 

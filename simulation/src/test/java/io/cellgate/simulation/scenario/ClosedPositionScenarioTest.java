@@ -117,8 +117,8 @@ final class ClosedPositionScenarioTest extends Scenario {
       partition.cancel();
     }
 
-    assertThat(cluster.getCounters().getValues().get("replication_primary_transfers_total"))
-        .isGreaterThan(10);
+    assertThat(cluster.getCounters().getValues().get("replication_elections_won_total"))
+        .isGreaterThan(20);
   }
 
   /** Starts one write every 5 ms. */

@@ -59,6 +59,18 @@ final class SharedNodeScenarioTest extends Scenario {
     assertThat(neighbor.commit()).isEqualTo(ScriptedTransaction.COMMITTED);
   }
 
+  @Test
+  void rebuildOfOneReplicaEndsNoTransactionOfAnother() {
+    HostedReplica corrupted = getReplica(0, 0);
+    ScriptedTransaction neighbor = beginIncrement(NEIGHBOR_SHARD);
+    corrupted.corruptEngine(0);
+    runUntilSuccessful("c", planWrite(new Row(0, 1)));
+    simulation.waitUntilSolved(() -> corrupted.isMissingData() ? "it is not rebuilt" : null);
+
+    assertThat(cluster.getCounters().getValues().get("simulation_replica_rebuilds_total")).isOne();
+    assertThat(neighbor.commit()).isEqualTo(ScriptedTransaction.COMMITTED);
+  }
+
   @ParameterizedTest
   @EnumSource
   void nodeRebuildsAllItsReplicasUnderLoad(DiskLoss loss) {
@@ -122,6 +134,19 @@ final class SharedNodeScenarioTest extends Scenario {
 
     assertThat(lagging.findStatus().lagNanos()).isGreaterThan(MILLISECONDS.toNanos(10_000));
     assertThat(reads).allMatch(read -> read.isSuccessful() && getDurationMillis(read) <= 2);
+  }
+
+  @Test
+  void laggingReplicaDoesNotPinTheSharedLog() {
+    HostedReplica lagging = getReplica(0, 4);
+    delayApply(lagging, 1000);
+    run("a", planWrite(X));
+    runRounds(2400, round -> start("a", planWrite(new Row(1 + round % 11, round % 16))));
+
+    assertThat(lagging.getNode().getData().log().getSizeBytes())
+        .isLessThan(2 * getNode(0, 0).getData().log().getSizeBytes());
+    // The checks after the test need the entries that were copied forward.
+    lagging.getNode().losePower();
   }
 
   private ScriptedTransaction beginIncrement(int shard) {
