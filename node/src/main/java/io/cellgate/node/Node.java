@@ -10,6 +10,7 @@ import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.shard.ShardProgram;
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.core.topology.Topology;
+import io.cellgate.node.primary.RecoveryBudget;
 import io.cellgate.node.read.ReadQueue;
 import io.cellgate.node.service.NodeBudgets;
 import io.cellgate.node.service.ProgramRunner;
@@ -67,6 +68,7 @@ public final class Node {
             new SliceQueue(loop),
             new RowCache(limits.historyBytes()),
             NodeBudgets.create(limits.historyBytes(), loop.nanoTime()),
+            new RecoveryBudget(),
             new NodeReporter(loop, clock),
             new CoalescedTimer(
                 loop,
@@ -122,6 +124,7 @@ public final class Node {
   }
 
   private void runMaintenance() {
+    resources.recoveryBudget().startRun();
     replicasById.values().forEach(Replica::scheduleMaintenance);
     limitTransactionMemory();
     resources.reporter().reportIfOverdue();

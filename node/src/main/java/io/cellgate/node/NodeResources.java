@@ -5,6 +5,7 @@ import io.cellgate.core.runtime.CoalescedTimer;
 import io.cellgate.core.runtime.Counters;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.topology.Topology;
+import io.cellgate.node.primary.RecoveryBudget;
 import io.cellgate.node.read.ReadQueue;
 import io.cellgate.node.service.NodeBudgets;
 import io.cellgate.node.service.ProgramRunner;
@@ -22,6 +23,7 @@ record NodeResources(
     SliceQueue applyQueue,
     RowCache rowCache,
     NodeBudgets budgets,
+    RecoveryBudget recoveryBudget,
     NodeReporter reporter,
     CoalescedTimer maintenanceTimer,
     NodeLimits limits,

@@ -9,6 +9,7 @@ import io.cellgate.core.runtime.CoalescedTimer;
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.core.topology.Topology;
 import io.cellgate.node.primary.PrimaryTerm;
+import io.cellgate.node.primary.RecoveryBudget;
 import io.cellgate.node.read.ReadService;
 import io.cellgate.node.read.RetainedSnapshots;
 import io.cellgate.node.read.SnapshotReads;
@@ -63,6 +64,7 @@ public final class Replica {
   private final SliceQueue primaryQueue;
   private final SliceQueue applyQueue;
   private final Runnable applyTask;
+  private final RecoveryBudget recoveryBudget;
   private final Runnable maintenanceTask;
   private final CoalescedTimer maintenanceTimer;
   private @Nullable PrimaryTerm primary;
@@ -90,6 +92,7 @@ public final class Replica {
     this.loop = scope;
     this.applyQueue = node.applyQueue();
     this.applyTask = scope.guardTask(this::applySlice);
+    this.recoveryBudget = node.recoveryBudget();
     this.maintenanceTask = scope.guardTask(this::runMaintenance);
     this.state = new ShardState(engine, node.rowCache());
     clock.observe(state.getClosedPosition());
@@ -302,7 +305,7 @@ public final class Replica {
     laggingRunCount = isApplyBehind() ? Math.min(laggingRunCount + 1, MAX_LAGGING_RUNS) : 0;
     log.setDraining(draining || isApplyLagging());
     if (primary != null) {
-      primary.runMaintenance();
+      primary.runMaintenance(recoveryBudget);
     }
     reads.expire();
     snapshotReads.runMaintenance(primary != null);

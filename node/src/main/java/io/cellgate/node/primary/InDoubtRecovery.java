@@ -39,14 +39,6 @@ final class InDoubtRecovery {
    */
   private static final int EARLIER_TERM_TIMEOUT_DIVISOR = 3;
 
-  /**
-   * Per maintenance run, for transactions with more participants than deciders. Without these
-   * limits a backlog of them stalls each new primary until it is deposed. See journal/scale.md.
-   */
-  private static final int MAX_WIDE_REQUESTS_PER_RUN = 1000;
-
-  private static final int MAX_NEW_LINKS_PER_RUN = 100;
-
   /** Older votes are asked for again before they decide: a forced recovery may have undone them. */
   private static final long MAX_VOTE_AGE_NANOS = SECONDS.toNanos(3);
 
@@ -95,8 +87,6 @@ final class InDoubtRecovery {
   private final long termStartPosition;
   private final Map<TransactionId, StatusQuery> statusQueries = new LinkedHashMap<>();
   private final Map<String, NodeLink> links = new LinkedHashMap<>();
-  private int wideRequestCount;
-  private int newLinkCount;
 
   InDoubtRecovery(
       NodeContext context, Topology topology, Network network, CommitParticipant commits) {
@@ -107,9 +97,7 @@ final class InDoubtRecovery {
     this.termStartPosition = context.state().getApplied().position();
   }
 
-  void queryOverdueTransactions() {
-    wideRequestCount = 0;
-    newLinkCount = 0;
+  void queryOverdueTransactions(RecoveryBudget.Share budget) {
     statusQueries.keySet().removeIf(id -> !commits.isUnresolved(id));
     for (ShardState.Prepared prepared : context.state().getPrepared()) {
       long ageNanos = context.clock().getPosition() - prepared.intent().getPosition();
@@ -117,7 +105,7 @@ final class InDoubtRecovery {
         break;
       }
       if (commits.isUnresolved(prepared.command().id())) {
-        sendStatusQueries(prepared, ageNanos);
+        sendStatusQueries(prepared, ageNanos, budget);
       }
     }
     if (statusQueries.isEmpty()) {
@@ -138,7 +126,8 @@ final class InDoubtRecovery {
         : timeoutNanos;
   }
 
-  private void sendStatusQueries(ShardState.Prepared prepared, long ageNanos) {
+  private void sendStatusQueries(
+      ShardState.Prepared prepared, long ageNanos, RecoveryBudget.Share budget) {
     TransactionId id = prepared.command().id();
     long now = context.loop().nanoTime();
     List<Integer> participants = prepared.command().participants();
@@ -163,19 +152,16 @@ final class InDoubtRecovery {
       statusQuery.unaskedShards.addAll(asksAll ? statusQuery.votes.getUndecidedShards() : deciders);
       statusQuery.isFirstAttempt = false;
     }
-    while (!statusQuery.unaskedShards.isEmpty() && (!isWide || hasWideBudget())) {
+    while (!statusQuery.unaskedShards.isEmpty() && (!isWide || budget.hasCapacity())) {
       int shard = statusQuery.unaskedShards.remove();
+      int oldLinkCount = links.size();
       askShard(id, shard);
       if (isWide) {
-        wideRequestCount += topology.getReplicas(shard).size();
+        budget.recordRequests(topology.getReplicas(shard).size(), links.size() - oldLinkCount);
       }
     }
     statusQuery.nextAttemptNanoTime =
         now + delayNanos + Math.clamp(ageNanos / 20, MIN_RETRY_NANOS, MAX_RETRY_NANOS);
-  }
-
-  private boolean hasWideBudget() {
-    return wideRequestCount < MAX_WIDE_REQUESTS_PER_RUN && newLinkCount < MAX_NEW_LINKS_PER_RUN;
   }
 
   /**
@@ -184,9 +170,6 @@ final class InDoubtRecovery {
    */
   private void askShard(TransactionId id, int shard) {
     for (ReplicaSpec replica : topology.getReplicas(shard)) {
-      if (!links.containsKey(replica.id())) {
-        newLinkCount++;
-      }
       getLink(replica.id())
           .call(
               new Request.GetTransactionStatus(id, true),

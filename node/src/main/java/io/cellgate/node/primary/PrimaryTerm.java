@@ -189,8 +189,8 @@ public final class PrimaryTerm {
     resolveReports.stop();
   }
 
-  public void runMaintenance() {
-    recovery.queryOverdueTransactions();
+  public void runMaintenance(RecoveryBudget recoveryBudget) {
+    recovery.queryOverdueTransactions(recoveryBudget.createShare());
     outcomeCollector.collectOutcomes();
     resolveReports.requestMissingReport();
     abortLargestTransactions(getTransactionBytes() - 2 * context.limits().maxTransactionBytes());

@@ -1,8 +1,8 @@
 package io.cellgate.simulation.cluster;
 
-import java.util.ArrayList;
 import io.cellgate.simulation.runtime.SimulatedDisk;
 import io.cellgate.simulation.runtime.SimulatedEngineFiles;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 

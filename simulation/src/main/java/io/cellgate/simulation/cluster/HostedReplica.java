@@ -62,7 +62,9 @@ public final class HostedReplica {
     }
   }
 
-  /** Makes the engine report corruption after {@code operationCount} operations, until cancelled. */
+  /**
+   * Makes the engine report corruption after {@code operationCount} operations, until cancelled.
+   */
   public Cancellable corruptEngine(int operationCount) {
     hadCorruptedEngine = true;
     return getEngineFiles().corruptAfter(operationCount);

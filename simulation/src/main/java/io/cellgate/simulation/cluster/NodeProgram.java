@@ -11,7 +11,9 @@ import io.cellgate.simulation.runtime.SimulatedProcess;
 import io.cellgate.storage.EngineCorruptedException;
 import io.cellgate.transport.Network;
 
-/** Starts the replicas of one node process, and rebuilds one of several as the node command does. */
+/**
+ * Starts the replicas of one node process, and rebuilds one of several as the node command does.
+ */
 record NodeProgram(
     SimulatedNode host, SimulatedProcess process, Node node, NodeReplication replication) {
   void startReplicas() {
@@ -27,7 +29,9 @@ record NodeProgram(
       replica.recordStart(
           process,
           node.startReplica(
-              spec, replica.getEngineFiles().open(process), endpoint -> createLogFactory(spec, endpoint)));
+              spec,
+              replica.getEngineFiles().open(process),
+              endpoint -> createLogFactory(spec, endpoint)));
     } catch (EngineCorruptedException | LogCorruptedException error) {
       // A crash during a rebuild can leave the old log with the new engine.
       boolean isExpected = replica.hasHadCorruptedEngine() || host.getData().log().isCorrupted();

@@ -1,6 +1,5 @@
 package io.cellgate.simulation.cluster;
 
-import io.cellgate.storage.EngineCorruptedException;
 import io.cellgate.core.position.PositionClock;
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.node.Node;
@@ -11,6 +10,7 @@ import io.cellgate.simulation.runtime.Machine;
 import io.cellgate.simulation.runtime.SimulatedDisk;
 import io.cellgate.simulation.runtime.SimulatedProcess;
 import io.cellgate.simulation.workload.CounterProgram;
+import io.cellgate.storage.EngineCorruptedException;
 import io.cellgate.transport.Network;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -130,7 +130,7 @@ public final class SimulatedNode extends Member {
   /** Does what the node command does with corrupted data. A torn tail must never look like that. */
   private void handleException(SimulatedProcess process, RuntimeException exception) {
     if ((exception instanceof LogCorruptedException && data.log().isCorrupted())
- || (exception instanceof EngineCorruptedException && replicas.size() == 1)) {
+        || (exception instanceof EngineCorruptedException && replicas.size() == 1)) {
       wipeData();
       start();
     } else if (exception instanceof UncheckedIOException

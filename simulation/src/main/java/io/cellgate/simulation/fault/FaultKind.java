@@ -44,7 +44,9 @@ public enum FaultKind {
   SUSPENSION,
   /** The wall clock of some or all machines is set, forward or back. */
   WALL_CLOCK_STEP,
-  /** A machine returns to a snapshot, which includes its rollback-detection record and its clock. */
+  /**
+   * A machine returns to a snapshot, which includes its rollback-detection record and its clock.
+   */
   REVERTED_MACHINE,
   /** Syncs of the log fail, and the kernel drops the writes that they covered. */
   SYNC_FAILURE,

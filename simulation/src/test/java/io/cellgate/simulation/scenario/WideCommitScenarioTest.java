@@ -55,7 +55,6 @@ final class WideCommitScenarioTest extends Scenario {
 
   /** One burst of all status queries would stall a real decider until it is deposed. */
   @Test
-  @OneReplicaPerNode
   void backlogIsRecoveredInBoundedBursts() {
     int transactionCount = 16;
     Map<List<Object>, Integer> statusQueryCountsByBurst = new HashMap<>();
