@@ -25,9 +25,7 @@ public final class NodeDisks {
 
   /** Returns the non-empty log segments of a node, oldest first. */
   public List<Path> listLogSegments(String id) {
-    try (Stream<Path> files = Files.walk(getDirectory(id).resolve("state"))) {
-      return files
-          .filter(file -> !getDirectory(id).relativize(file).toString().contains("/engine/"))
+    try (Stream<Path> files = Files.walk(getDirectory(id).resolve("state/log"))) { return files
           .filter(file -> file.toString().endsWith(".log") && file.toFile().length() > 0)
           .sorted()
           .toList();

@@ -86,6 +86,8 @@ class ExportFaultIT {
 
     assertReconciled(committedCount);
     Map<String, Long> pagesAfter = countPagesOfPrimaries();
+    assertThat(cluster.getStatus().nodes())
+        .anyMatch(node -> node.process().counters().keySet().stream().anyMatch(name -> name.startsWith("node_replica_export_pages_total{shard=")));
     pagesAfter.keySet().retainAll(pagesBefore.keySet());
     assertThat(pagesBefore).containsAllEntriesOf(pagesAfter);
   }
@@ -290,12 +292,11 @@ class ExportFaultIT {
   }
 
   private Map<String, Long> countPagesOfPrimaries() {
-    return cluster.getStatus().nodes().stream()
-        .filter(node -> node.role() == ClusterStatus.Role.PRIMARY)
-        .collect(
-            Collectors.toMap(
-                ClusterStatus.Node::id,
-                node -> node.process().counters().get("node_export_pages_total")));
+    ClusterStatus status = cluster.getStatus();
+    return status.replicas().stream()
+        .filter(replica -> replica.role() == ClusterStatus.Role.PRIMARY)
+        .collect(Collectors.toMap(ClusterStatus.Replica::id,
+            replica -> status.getNode(replica.node()).process().counters().getOrDefault("node_replica_export_pages_total{shard=\"" + replica.shard() + "\"}", 0L)));
   }
 
   private void assertReconciled(long minPaymentCount) throws Exception {

@@ -179,6 +179,11 @@ public final class TestCluster implements AutoCloseable {
     return new DataDirectory(config, config.getTopology().getProcessId(id)).getPath();
   }
 
+  public Path getEngineDirectory(String replicaId) {
+    boolean hasOwnNode = config.getTopology().getProcessId(replicaId).equals(replicaId);
+    return getProcessDirectory(replicaId).resolve(hasOwnNode ? "state/engine" : "state/replicas/" + replicaId + "/engine");
+  }
+
   public ProcessLauncher getLauncher() {
     return launcher;
   }

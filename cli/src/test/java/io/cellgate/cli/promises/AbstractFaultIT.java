@@ -1,5 +1,10 @@
 package io.cellgate.cli.promises;
 
+import org.junit.jupiter.params.provider.MethodSource;
+import io.cellgate.cli.harness.Layouts;
+import io.cellgate.server.config.NodeLayout;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.Parameter;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.cli.harness.TestCluster;
@@ -8,12 +13,16 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.params.AfterParameterizedClassInvocation;
+import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.TestInstance;
 
 /**
- * Gives a test class its own cluster, with a primary in each site, and restores it after a test.
+ * Gives a test class its own cluster in each layout, with a primary in each site, and restores it after a test.
  */
+@ParameterizedClass
+@MethodSource(Layouts.SOURCE)
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 abstract class AbstractFaultIT {
   static final List<String> SITES = List.of("a", "b", "c");
@@ -24,11 +33,12 @@ abstract class AbstractFaultIT {
 
   static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
 
+  @Parameter NodeLayout layout;
   TestCluster cluster;
 
-  @BeforeAll
+  @BeforeParameterizedClassInvocation
   void startCluster() {
-    cluster = TestCluster.start(3);
+    cluster = TestCluster.start(3, layout);
   }
 
   @AfterEach
@@ -37,7 +47,7 @@ abstract class AbstractFaultIT {
     cluster.getAdmin().healFaults();
   }
 
-  @AfterAll
+  @AfterParameterizedClassInvocation
   void stopCluster() {
     cluster.close();
   }

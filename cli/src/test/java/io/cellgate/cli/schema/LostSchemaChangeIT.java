@@ -1,5 +1,6 @@
 package io.cellgate.cli.schema;
 
+import io.cellgate.server.config.NodeLayout;
 import static io.cellgate.cli.harness.Queries.execute;
 import static io.cellgate.cli.harness.Queries.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,7 +15,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** A forced recovery that loses DDL on one of two shards. */
+/** A forced recovery that loses DDL on one of two shards, which therefore share no node. */
 class LostSchemaChangeIT {
   private static final String SURVIVOR = "shard-0-c-0";
   private static final String[] LOST_REPLICAS = {
@@ -23,7 +24,7 @@ class LostSchemaChangeIT {
 
   @Test
   void restoresCatalogAndIndexWithoutOperator() throws SQLException {
-    try (TestCluster cluster = TestCluster.start(2);
+    try (TestCluster cluster = TestCluster.start(2, NodeLayout.NODE_PER_REPLICA);
         Connection connection = cluster.connect("a")) {
       execute(
           connection,

@@ -1,5 +1,8 @@
 package io.cellgate.cli.verify;
 
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.cellgate.cli.harness.Layouts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.cli.harness.TestCluster;
@@ -31,18 +34,19 @@ class CorruptedFileIT {
   private static final String ID = "shard-0-c-0";
   private static final int ROW_COUNT = 2000;
 
-  @Test
-  void corruptedAndUnreadableFilesAreDetectedAndRebuilt() throws Exception {
-    try (TestCluster cluster = TestCluster.start(1, NodeLayout.NODE_PER_REPLICA)) {
+  @ParameterizedTest
+@MethodSource(Layouts.SOURCE)
+void corruptedAndUnreadableFilesAreDetectedAndRebuilt(NodeLayout layout) throws Exception {
+    try (TestCluster cluster = TestCluster.start(1, layout)) {
       NodeDisks disks = new NodeDisks(cluster.getConfig());
       List<String> rows = insertRows(cluster);
       Waiting.waitUntil("the replica serves the rows", () -> readFromReplica(cluster, rows));
 
       cluster.kill(ID);
-      NodeDisks.corruptFile(disks.listLogSegments(ID).getFirst(), 0.3);
+      NodeDisks.corruptFile(disks.listLogSegments(getNode(cluster).id()).getFirst(), 0.3);
       assertRebuilt(cluster, rows);
 
-      Path engine = new DataDirectory(cluster.getConfig(), ID).getPath().resolve("state/engine");
+      Path engine = cluster.getEngineDirectory(ID);
       // Rows reach the engine after the history's 7 s, and a table file at the next flush.
       Waiting.waitUntil(
           "a table file holds rows",
@@ -53,9 +57,9 @@ class CorruptedFileIT {
       assertRebuilt(cluster, rows);
 
       cluster.kill(ID);
-      Path directory = new DataDirectory(cluster.getConfig(), ID).getPath();
+      Path directory = cluster.getProcessDirectory(ID);
       Files.write(directory.resolve("identity.json"), new byte[0]);
-      makeUnreadable(directory.resolve("state/engine/ACTIVE"));
+      makeUnreadable(cluster.getEngineDirectory(ID).resolve("ACTIVE"));
       assertRebuilt(cluster, rows);
     }
   }
@@ -153,7 +157,7 @@ class CorruptedFileIT {
         "the replica finds the corruption",
         () -> {
           answers.add(readRows(cluster, "c"));
-          return getReplica(cluster).process().counters().get("node_rebuilds_total") == 1;
+          return getNode(cluster).process().counters().get("node_rebuilds_total") == 1;
         });
     assertThat(answers).allMatch(rows::equals);
   }
@@ -180,7 +184,6 @@ class CorruptedFileIT {
 
   /** Asks the manifest, because a restart discards a file whose flush was interrupted. */
   private static Path findLargestTableFile(Path engine) throws IOException, RocksDBException {
-
     Path directory = engine.resolve(Files.readAllLines(engine.resolve("ACTIVE")).getLast());
     try (RocksDB database = RocksDB.openReadOnly(directory.toString())) {
       LiveFileMetaData file =
@@ -190,7 +193,11 @@ class CorruptedFileIT {
     }
   }
 
-  private static ClusterStatus.Node getReplica(TestCluster cluster) {
-    return cluster.getStatus().getNode(ID);
+  private static ClusterStatus.Replica getReplica(TestCluster cluster) {
+    return cluster.getStatus().getReplica(ID);
+  }
+
+  private static ClusterStatus.Node getNode(TestCluster cluster) {
+    return cluster.getStatus().getNode(cluster.getConfig().getTopology().getProcessId(ID));
   }
 }

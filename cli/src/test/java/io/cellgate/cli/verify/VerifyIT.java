@@ -1,5 +1,9 @@
 package io.cellgate.cli.verify;
 
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.cellgate.cli.harness.Layouts;
+import io.cellgate.server.config.NodeLayout;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.cli.harness.CommandResult;
@@ -12,10 +16,11 @@ import org.junit.jupiter.api.io.TempDir;
 class VerifyIT {
   @TempDir Path directory;
 
-  @Test
-  void passesUnderFaultsAndChecksTheSavedHistoryAgain() {
+  @ParameterizedTest
+@MethodSource(Layouts.SOURCE)
+void passesUnderFaultsAndChecksTheSavedHistoryAgain(NodeLayout layout) {
     String historyFile = directory.resolve("history.jsonl.gz").toString();
-    try (TestCluster cluster = TestCluster.start(2)) {
+    try (TestCluster cluster = TestCluster.start(2, layout)) {
       String output =
           cluster
               .runCommand(

@@ -1,5 +1,6 @@
 package io.cellgate.server.config;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.topology.ReplicaSpec;
@@ -147,24 +148,31 @@ public final class PlacementPlanner {
     Set<String> shardLocations = new HashSet<>();
     Map<String, String> locationsById = new HashMap<>();
     for (List<Integer> ranks : RANKS_BY_DUTY) {
-      Map<String, Integer> totalCounts = new HashMap<>();
-      Map<List<String>, Map<String, Integer>> countsByCandidates = new HashMap<>();
+      
+      Map<String, Map<String, Integer>> countsByGroup = new HashMap<>();
       for (int rank : ranks) {
         for (int index = rank; index < sortedReplicas.size(); index += Placement.REPLICA_COUNT) {
           ReplicaSpec replica = sortedReplicas.get(index);
           List<String> candidates = getCandidates.apply(replica);
-          Map<String, Integer> counts =
-              countsByCandidates.computeIfAbsent(candidates, _ -> new HashMap<>());
-          String location =
-              Collections.min(
-                  candidates,
-                  Comparator.comparing((String candidate) ->
-                          shardLocations.contains(replica.shard() + " " + candidate))
-                      .thenComparingInt(candidate -> counts.getOrDefault(candidate, 0))
-                      .thenComparingInt(candidate -> totalCounts.getOrDefault(candidate, 0)));
+          // The primaries of each node get successors in both other sites, and on each node there.
+          String failoverGroup =
+              switch (rank) {
+                case 0 -> sortedReplicas.get(index + 1).site();
+                case 1 -> "after " + locationsById.get(sortedReplicas.get(index - 1).id());
+                default -> "";
+              };
+          // Counted among these candidates first, because a node can be in two pairs.
+          List<Map<String, Integer>> countsByPriority =
+              Stream.of(candidates.toString(), candidates + " " + failoverGroup, "all")
+                  .map(group -> countsByGroup.computeIfAbsent(group, _ -> new HashMap<>()))
+                  .toList();
+          Comparator<String> order = Comparator.comparing(candidate -> shardLocations.contains(replica.shard() + " " + candidate));
+          for (Map<String, Integer> counts : countsByPriority) {
+            order = order.thenComparingInt(candidate -> counts.getOrDefault(candidate, 0));
+          }
+          String location = Collections.min(candidates, order);
           shardLocations.add(replica.shard() + " " + location);
-          counts.merge(location, 1, Integer::sum);
-          totalCounts.merge(location, 1, Integer::sum);
+          countsByPriority.forEach(counts -> counts.merge(location, 1, Integer::sum));
           locationsById.put(replica.id(), location);
         }
       }

@@ -155,6 +155,20 @@ class NettyNetworkTest {
   }
 
   @Test
+  void replacementMattersOnlyBetweenNodesThatShareOneOfItsShards() throws Exception {
+    peers.put("sharing", new Peer("sharing", "a", "127.0.0.1", 0, Set.of(6, 8), 0));
+    peers.put("unrelated", new Peer("unrelated", "a", "127.0.0.1", 0, Set.of(7, 9), 0));
+    peers.put("replaced", new Peer("replaced", "a", "127.0.0.1", 0, Set.of(8, 9), 0));
+    Map<String, Peer> stalePeers = Map.copyOf(peers);
+    peers.put("replaced", new Peer("replaced", "a", "127.0.0.2", 0, Set.of(8, 9), 1));
+    assertRefused(
+        new NettyNetwork(loop, new Credentials(1, "sharing", stalePeers, SECRET, null, links)),
+        "disagree on a replaced node");
+    openConnection(new NettyNetwork(loop, new Credentials(1, "unrelated", stalePeers, SECRET, null, links)), "node");
+    assertThat(clientEvents.take()).isEqualTo("node");
+  }
+
+  @Test
   void malformedHandshakeClosesOnlyItsConnection() throws Exception {
     for (byte[] bytes : List.of("GET / HTTP/1.1\r\n".getBytes(UTF_8), new byte[] {0, 0, 0, 1, 7})) {
       try (Socket socket =

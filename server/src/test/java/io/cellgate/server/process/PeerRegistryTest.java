@@ -1,0 +1,31 @@
+package io.cellgate.server.process;
+
+import org.junit.jupiter.api.Test;
+import io.cellgate.server.config.DataDirectory;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import java.util.Set;
+import io.cellgate.server.config.ClusterConfig;
+import io.cellgate.server.config.DurableFiles;
+import io.cellgate.server.config.NodeLayout;
+import static org.assertj.core.api.Assertions.assertThat;
+import io.cellgate.transport.netty.Peer;
+import io.cellgate.server.config.TestConfigs;
+
+class PeerRegistryTest {
+  @TempDir Path directory;
+
+  @Test
+  void takesStoredAddressesOfEarlierReleasesAndShardsFromTheTopology() {
+    ClusterConfig config = TestConfigs.createConfig(directory, 2, NodeLayout.NODE_PER_REPLICA);
+    DataDirectory dataDirectory = new DataDirectory(config, "router-a-0");
+    DurableFiles.writeFile(
+        dataDirectory.getPath().resolve("addresses.json"),
+        """
+        {"version": 1, "peers": [
+          {"id": "shard-1-b-0", "site": "b", "host": "b9.example", "port": 9, "shard": 1, "generation": 2}]}
+        """);
+    assertThat(new PeerRegistry(config, dataDirectory).getPeers())
+        .containsEntry("shard-1-b-0", new Peer("shard-1-b-0", "b", "b9.example", 9, Set.of(1), 2));
+  }
+}
