@@ -25,7 +25,8 @@ public final class NodeDisks {
 
   /** Returns the non-empty log segments of a node, oldest first. */
   public List<Path> listLogSegments(String id) {
-    try (Stream<Path> files = Files.walk(getDirectory(id).resolve("state/log"))) { return files
+    try (Stream<Path> files = Files.walk(getDirectory(id).resolve("state/log"))) {
+      return files
           .filter(file -> file.toString().endsWith(".log") && file.toFile().length() > 0)
           .sorted()
           .toList();

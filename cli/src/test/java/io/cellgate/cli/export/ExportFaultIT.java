@@ -87,7 +87,9 @@ class ExportFaultIT {
     assertReconciled(committedCount);
     Map<String, Long> pagesAfter = countPagesOfPrimaries();
     assertThat(cluster.getStatus().nodes())
-        .anyMatch(node -> node.process().counters().keySet().stream().anyMatch(name -> name.startsWith("node_replica_export_pages_total{shard=")));
+        .anyMatch(node ->
+            node.process().counters().keySet().stream()
+                .anyMatch(name -> name.startsWith("node_replica_export_pages_total{shard=")));
     pagesAfter.keySet().retainAll(pagesBefore.keySet());
     assertThat(pagesBefore).containsAllEntriesOf(pagesAfter);
   }
@@ -295,8 +297,17 @@ class ExportFaultIT {
     ClusterStatus status = cluster.getStatus();
     return status.replicas().stream()
         .filter(replica -> replica.role() == ClusterStatus.Role.PRIMARY)
-        .collect(Collectors.toMap(ClusterStatus.Replica::id,
-            replica -> status.getNode(replica.node()).process().counters().getOrDefault("node_replica_export_pages_total{shard=\"" + replica.shard() + "\"}", 0L)));
+        .collect(
+            Collectors.toMap(
+                ClusterStatus.Replica::id,
+                replica ->
+                    status
+                        .getNode(replica.node())
+                        .process()
+                        .counters()
+                        .getOrDefault(
+                            "node_replica_export_pages_total{shard=\"" + replica.shard() + "\"}",
+                            0L)));
   }
 
   private void assertReconciled(long minPaymentCount) throws Exception {

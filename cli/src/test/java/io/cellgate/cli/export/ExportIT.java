@@ -222,7 +222,11 @@ class ExportIT {
     List<Path> paths = new ArrayList<>(listTree(directory.resolve("new")));
     paths.removeIf(path -> path.endsWith(".work/lock"));
     Path state = cluster.getProcessDirectory("shard-0-a-0").resolve("state");
-    paths.addAll(List.of(state, state.resolve("log"), cluster.getEngineDirectory("shard-0-a-0").resolve("ACTIVE")));
+    paths.addAll(
+        List.of(
+            state,
+            state.resolve("log"),
+            cluster.getEngineDirectory("shard-0-a-0").resolve("ACTIVE")));
     for (Path path : paths) {
       assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
           .as("the mode of %s", path)

@@ -1,7 +1,7 @@
 package io.cellgate.cli.harness;
 
-import java.util.List;
 import io.cellgate.server.config.NodeLayout;
+import java.util.List;
 import org.junit.jupiter.api.Named;
 
 /** The layouts in which the tests of the promises run. */

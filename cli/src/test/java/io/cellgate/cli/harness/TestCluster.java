@@ -181,7 +181,8 @@ public final class TestCluster implements AutoCloseable {
 
   public Path getEngineDirectory(String replicaId) {
     boolean hasOwnNode = config.getTopology().getProcessId(replicaId).equals(replicaId);
-    return getProcessDirectory(replicaId).resolve(hasOwnNode ? "state/engine" : "state/replicas/" + replicaId + "/engine");
+    return getProcessDirectory(replicaId)
+        .resolve(hasOwnNode ? "state/engine" : "state/replicas/" + replicaId + "/engine");
   }
 
   public ProcessLauncher getLauncher() {

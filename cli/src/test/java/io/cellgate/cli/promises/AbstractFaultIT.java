@@ -1,25 +1,24 @@
 package io.cellgate.cli.promises;
 
-import org.junit.jupiter.params.provider.MethodSource;
-import io.cellgate.cli.harness.Layouts;
-import io.cellgate.server.config.NodeLayout;
-import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.Parameter;
 import static java.util.Objects.requireNonNull;
 
+import io.cellgate.cli.harness.Layouts;
 import io.cellgate.cli.harness.TestCluster;
 import io.cellgate.server.admin.ClusterStatus;
+import io.cellgate.server.config.NodeLayout;
 import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.params.AfterParameterizedClassInvocation;
 import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Gives a test class its own cluster in each layout, with a primary in each site, and restores it after a test.
+ * Gives a test class its own cluster in each layout, with a primary in each site, and restores it
+ * after a test.
  */
 @ParameterizedClass
 @MethodSource(Layouts.SOURCE)

@@ -1,18 +1,19 @@
 package io.cellgate.cli.promises;
 
-import java.util.List;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.TestInstance;
-import io.cellgate.core.topology.ReplicaSpec;
-import io.cellgate.cli.verify.NodeDisks;
-import io.cellgate.cli.harness.TestCluster;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.cellgate.cli.promises.AbstractFaultIT.SITES;
 import static io.cellgate.cli.promises.AbstractFaultIT.FAILOVER_BOUND;
 import static io.cellgate.cli.promises.AbstractFaultIT.RECOVERY_TIMEOUT;
+import static io.cellgate.cli.promises.AbstractFaultIT.SITES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellgate.cli.harness.TestCluster;
+import io.cellgate.cli.verify.NodeDisks;
+import io.cellgate.core.topology.ReplicaSpec;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Fails a node that hosts replicas and primaries of many shards, under load. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -83,7 +84,8 @@ class SharedNodeFaultIT {
     List<ReplicaSpec> hosted = cluster.getConfig().getTopology().getHostedReplicas(NODE_ID);
     assertThat(hosted).hasSizeGreaterThan(24);
     hosted.stream()
-        .filter(replica -> cluster.getConfig().getReplicas(replica.shard()).getFirst().equals(replica))
+        .filter(
+            replica -> cluster.getConfig().getReplicas(replica.shard()).getFirst().equals(replica))
         .forEach(cluster.getAdmin()::movePrimary);
     assertThat(cluster.getStatus().getNode(NODE_ID).primaryCount()).isGreaterThanOrEqualTo(5);
   }

@@ -1,12 +1,12 @@
 package io.cellgate.cli.schema;
 
-import io.cellgate.server.config.NodeLayout;
 import static io.cellgate.cli.harness.Queries.execute;
 import static io.cellgate.cli.harness.Queries.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.cli.harness.TestCluster;
 import io.cellgate.cli.harness.Waiting;
+import io.cellgate.server.config.NodeLayout;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Arrays;

@@ -1,10 +1,8 @@
 package io.cellgate.cli.verify;
 
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.cellgate.cli.harness.Layouts;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.cli.harness.Layouts;
 import io.cellgate.cli.harness.TestCluster;
 import io.cellgate.cli.harness.Waiting;
 import io.cellgate.server.admin.ClusterStatus;
@@ -25,6 +23,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -35,8 +35,8 @@ class CorruptedFileIT {
   private static final int ROW_COUNT = 2000;
 
   @ParameterizedTest
-@MethodSource(Layouts.SOURCE)
-void corruptedAndUnreadableFilesAreDetectedAndRebuilt(NodeLayout layout) throws Exception {
+  @MethodSource(Layouts.SOURCE)
+  void corruptedAndUnreadableFilesAreDetectedAndRebuilt(NodeLayout layout) throws Exception {
     try (TestCluster cluster = TestCluster.start(1, layout)) {
       NodeDisks disks = new NodeDisks(cluster.getConfig());
       List<String> rows = insertRows(cluster);

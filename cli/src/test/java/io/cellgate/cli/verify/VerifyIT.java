@@ -1,24 +1,23 @@
 package io.cellgate.cli.verify;
 
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.cellgate.cli.harness.Layouts;
-import io.cellgate.server.config.NodeLayout;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.cli.harness.CommandResult;
+import io.cellgate.cli.harness.Layouts;
 import io.cellgate.cli.harness.TestCluster;
+import io.cellgate.server.config.NodeLayout;
 import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** A short run of {@code cellgate verify} on real processes. */
 class VerifyIT {
   @TempDir Path directory;
 
   @ParameterizedTest
-@MethodSource(Layouts.SOURCE)
-void passesUnderFaultsAndChecksTheSavedHistoryAgain(NodeLayout layout) {
+  @MethodSource(Layouts.SOURCE)
+  void passesUnderFaultsAndChecksTheSavedHistoryAgain(NodeLayout layout) {
     String historyFile = directory.resolve("history.jsonl.gz").toString();
     try (TestCluster cluster = TestCluster.start(2, layout)) {
       String output =

@@ -142,7 +142,11 @@ public final class SnapshotReads {
           request.snapshotId(),
           checkpoint -> {
             scannedPages.increment();
- context.counters().getCounter("node_replica_export_pages_total{shard=\"" + context.spec().shard() + "\"}").increment();
+            context
+                .counters()
+                .getCounter(
+                    "node_replica_export_pages_total{shard=\"" + context.spec().shard() + "\"}")
+                .increment();
             return programs.run(request.work(), new ReadOnlyView(checkpoint));
           });
     }

@@ -1,6 +1,5 @@
 package io.cellgate.server.config;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.topology.ReplicaSpec;
@@ -15,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Places each shard's five replicas 2+2+1 over three sites, and balances them over the nodes. */
 public final class PlacementPlanner {
@@ -148,7 +148,7 @@ public final class PlacementPlanner {
     Set<String> shardLocations = new HashSet<>();
     Map<String, String> locationsById = new HashMap<>();
     for (List<Integer> ranks : RANKS_BY_DUTY) {
-      
+
       Map<String, Map<String, Integer>> countsByGroup = new HashMap<>();
       for (int rank : ranks) {
         for (int index = rank; index < sortedReplicas.size(); index += Placement.REPLICA_COUNT) {
@@ -166,7 +166,9 @@ public final class PlacementPlanner {
               Stream.of(candidates.toString(), candidates + " " + failoverGroup, "all")
                   .map(group -> countsByGroup.computeIfAbsent(group, _ -> new HashMap<>()))
                   .toList();
-          Comparator<String> order = Comparator.comparing(candidate -> shardLocations.contains(replica.shard() + " " + candidate));
+          Comparator<String> order =
+              Comparator.comparing(
+                  candidate -> shardLocations.contains(replica.shard() + " " + candidate));
           for (Map<String, Integer> counts : countsByPriority) {
             order = order.thenComparingInt(candidate -> counts.getOrDefault(candidate, 0));
           }

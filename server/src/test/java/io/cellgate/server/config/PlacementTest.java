@@ -99,7 +99,10 @@ class PlacementTest {
                     .filter(replicas -> replicas.getFirst().site().equals("a"))
                     .map(replicas -> replicas.get(1).nodeId())))
         .isEqualTo(Map.of("node-b-0", 2L, "node-b-1", 2L, "node-c-0", 2L, "node-c-1", 2L));
-    assertThat(streamShards(config).filter(replicas -> replicas.getFirst().nodeId().equals("node-a-0")).map(replicas -> replicas.get(1).nodeId()))
+    assertThat(
+            streamShards(config)
+                .filter(replicas -> replicas.getFirst().nodeId().equals("node-a-0"))
+                .map(replicas -> replicas.get(1).nodeId()))
         .containsExactlyInAnyOrder("node-b-0", "node-b-1", "node-c-0", "node-c-1");
   }
 

@@ -1,16 +1,17 @@
 package io.cellgate.server.process;
 
-import org.junit.jupiter.api.Test;
-import io.cellgate.server.config.DataDirectory;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.Set;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.cellgate.server.config.ClusterConfig;
+import io.cellgate.server.config.DataDirectory;
 import io.cellgate.server.config.DurableFiles;
 import io.cellgate.server.config.NodeLayout;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.cellgate.transport.netty.Peer;
 import io.cellgate.server.config.TestConfigs;
+import io.cellgate.transport.netty.Peer;
+import java.nio.file.Path;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class PeerRegistryTest {
   @TempDir Path directory;

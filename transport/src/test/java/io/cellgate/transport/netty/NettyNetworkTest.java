@@ -164,7 +164,9 @@ class NettyNetworkTest {
     assertRefused(
         new NettyNetwork(loop, new Credentials(1, "sharing", stalePeers, SECRET, null, links)),
         "disagree on a replaced node");
-    openConnection(new NettyNetwork(loop, new Credentials(1, "unrelated", stalePeers, SECRET, null, links)), "node");
+    openConnection(
+        new NettyNetwork(loop, new Credentials(1, "unrelated", stalePeers, SECRET, null, links)),
+        "node");
     assertThat(clientEvents.take()).isEqualTo("node");
   }
 
