@@ -58,11 +58,11 @@ public enum ClientCharacterSet {
     return column.isText() ? column.withCharacterSet(collationId, maxBytesPerCharacter) : column;
   }
 
-  /** Returns false if {@link #convertRow} would change nothing. */
-  boolean mayChangeRow(byte[] row, int offset, int length) {
+  /** Returns false if this set encodes the UTF-8 in {@code bytes} as the same bytes. */
+  public boolean differsFromUtf8(byte[] bytes, int offset, int length) {
     int minChangedByte = this == UTF8MB3 ? MIN_FOUR_BYTE_PREFIX : ASCII_SIZE;
     for (int index = offset; index < offset + length; index++) {
-      if ((row[index] & 0xFF) >= minChangedByte) {
+      if ((bytes[index] & 0xFF) >= minChangedByte) {
         return true;
       }
     }

@@ -87,7 +87,7 @@ public final class ResponseWriter {
   public void writeRow(ResultColumns columns, byte[] row, int offset, int length) {
     if (cursor != null) {
       cursor.addRow(row, offset, length);
-    } else if (characterSet == null || !characterSet.mayChangeRow(row, offset, length)) {
+    } else if (characterSet == null || !characterSet.differsFromUtf8(row, offset, length)) {
       writeRowPacket(columns, row, offset, length);
     } else {
       byte[] converted = characterSet.convertRow(columns, row, offset);

@@ -125,7 +125,15 @@ class ConnectionIT {
     try (CommandClient utf8mb3 = connect(33)) {
       assertThat(utf8mb3.query("SELECT note FROM notes"))
           .startsWith(getRows(observer.query("SELECT 'é?€'")));
+      assertThat(utf8mb3.query("UPDATE notes SET note = '😀'")).startsWith("ERROR 1235");
+      assertThat(utf8mb3.query("UPDATE notes SET note = '€'")).doesNotStartWith("ERROR");
     }
+  }
+
+  @Test
+  void showCreateTableKeepsFoundRows() {
+    observer.query("SELECT id FROM t LIMIT 3; SHOW CREATE TABLE t");
+    assertThat(observer.query("SELECT FOUND_ROWS()")).startsWith("[<01>3]");
   }
 
   private static String getRows(String response) {

@@ -165,8 +165,7 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
     }
     Statement statement = requireNonNull(template).getStatement();
     boolean setsFoundRows =
-        !state.diagnostics.isKeepingConditions()
-            && !(statement instanceof ShowStatement show && show.subject().keepsFoundRows());
+!state.diagnostics.isKeepingConditions() && !responder.keepsFoundRows();
     clearStatement();
     if (columns.getCount() > 0) {
       if (setsFoundRows) {
@@ -257,6 +256,11 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
     if (state.isStatementConverted && hasBinaryColumn(plan)) {
       // MySQL would store or compare the latin1 bytes.
       throw SessionState.createCharacterSetError("for a table with a binary column");
+    }
+    if (state.exceedsUtf8mb3 && plan.getAccess() == Plan.Access.WRITE && !hasBinaryColumn(plan)) {
+      // The client would read '?' back. For a BLOB, the bytes need not be characters.
+      throw SqlError.unsupported(
+          "writing four-byte characters from a utf8mb3 connection; use SET NAMES utf8mb4");
     }
     columns = compiled.columns();
     Plan.Access access = compiled.plan().getAccess();

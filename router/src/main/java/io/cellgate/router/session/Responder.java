@@ -2,6 +2,7 @@ package io.cellgate.router.session;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.cellgate.sql.ast.ShowStatement;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
@@ -27,12 +28,18 @@ public final class Responder {
   private @Nullable Runnable pausedStatement;
 
   private byte @Nullable [] statementText;
+  private boolean keepsFoundRows;
   private int textStart;
   private int textLength;
 
   Responder(SessionState state) {
     this.state = state;
     this.responses = state.connection.getResponses();
+  }
+
+  /** Asks the client's statement, since the query that runs can be a rewrite of it. */
+  boolean keepsFoundRows() {
+    return keepsFoundRows;
   }
 
   void setNextStatement(Runnable statement) {
@@ -48,6 +55,7 @@ public final class Responder {
    */
   void beginStatement(Statement statement, byte[] text, int start, int end) {
     state.beginStatement();
+    keepsFoundRows = statement instanceof ShowStatement show && show.subject().keepsFoundRows();
     statementText = text;
     textStart = start;
     boolean hasPassword =

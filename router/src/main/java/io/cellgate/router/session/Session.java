@@ -273,6 +273,11 @@ final class Session implements CommandHandler {
     }
   }
 
+  private static boolean exceedsUtf8mb3(@Nullable Object value) {
+    byte[] bytes = value == null ? new byte[0] : TextFormat.toBytes(value);
+    return ClientCharacterSet.UTF8MB3.differsFromUtf8(bytes, 0, bytes.length);
+  }
+
   private void executeText(byte[] payload, int offset) {
     NormalizedStatement normalized =
         state.loop.normalizer.normalize(payload, offset, payload.length);
@@ -285,6 +290,9 @@ final class Session implements CommandHandler {
       }
       responder.setNextStatement(() -> executeText(payload, nextOffset));
     }
+    state.exceedsUtf8mb3 =
+        state.getSettings().isUtf8mb3
+            && ClientCharacterSet.UTF8MB3.differsFromUtf8(payload, offset, nextOffset - offset);
     state.isStatementConverted = needsConversion(payload, offset, nextOffset);
     if (state.isStatementConverted) {
       byte[] text = convertStatement(payload, offset, nextOffset);
@@ -374,6 +382,10 @@ final class Session implements CommandHandler {
       try {
         checkCharacterSet(parameters);
         state.isStatementConverted = false;
+        state.exceedsUtf8mb3 =
+            state.getSettings().isUtf8mb3
+                && (exceedsUtf8mb3(text)
+                    || Arrays.stream(parameters).anyMatch(Session::exceedsUtf8mb3));
         state.setPreparedCollation(collation);
         StatementTemplate template = cachedTemplate.get();
         if (template == null) {

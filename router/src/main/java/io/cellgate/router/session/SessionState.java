@@ -53,6 +53,9 @@ public final class SessionState implements StatementEnvironment, VariableReader 
   /** Whether the running statement had non-ASCII latin1 text, and is now UTF-8. */
   boolean isStatementConverted;
 
+  /** Whether the running statement has a four-byte character, although its literals are utf8mb3. */
+  boolean exceedsUtf8mb3;
+
   private SessionSettings settings;
   private Principal principal = Principal.NONE;
   private @Nullable String database;

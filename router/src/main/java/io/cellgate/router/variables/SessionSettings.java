@@ -38,6 +38,8 @@ public final class SessionSettings {
   /** Whether statements or their literals are in latin1 or ascii. */
   public final boolean isSingleByte;
 
+  public final boolean isUtf8mb3;
+
   private final SystemVariables variables;
   private final Map<String, @Nullable Object> changedValues;
 
@@ -68,6 +70,7 @@ public final class SessionSettings {
     selectLimit =
         getValue(SystemVariables.SELECT_LIMIT) instanceof Long limit ? limit : Long.MAX_VALUE;
     connectionCollation = CharacterSets.getCollation(getText(SystemVariables.COLLATION_CONNECTION));
+    isUtf8mb3 = getText(SystemVariables.CHARACTER_SET_CONNECTION).equals("utf8mb3");
     isSingleByte =
         !getText(SystemVariables.CHARACTER_SET_CLIENT).startsWith("utf8")
             || !getText(SystemVariables.CHARACTER_SET_CONNECTION).startsWith("utf8");

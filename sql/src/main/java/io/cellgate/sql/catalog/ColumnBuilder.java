@@ -144,7 +144,8 @@ final class ColumnBuilder {
 
   ColumnBuilder dropDefault() {
     defaultValue = null;
-    defaultKind = nullable ? DefaultKind.DROPPED : DefaultKind.NONE;
+    // MySQL lets an INSERT omit any ENUM.
+    defaultKind = nullable && type.kind() != TypeKind.ENUM ? DefaultKind.DROPPED : DefaultKind.NONE;
     return this;
   }
 

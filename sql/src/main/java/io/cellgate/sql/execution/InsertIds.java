@@ -79,7 +79,8 @@ final class InsertIds {
           throw StatementIds.createExhaustedError(table);
         }
         rows.get(rowIndex)[column] = previousId;
-      } else if (id instanceof Long explicitId && explicitId > 0 && !skippedRows.get(rowIndex)) {
+      } else if (getExplicitId(rowIndex) > 0 && !skippedRows.get(rowIndex)) {
+        long explicitId = getExplicitId(rowIndex);
         unclaimedIds.add(explicitId);
         previousId = Math.max(previousId, explicitId);
       }
@@ -194,8 +195,11 @@ final class InsertIds {
         && getExplicitId(index) > 0;
   }
 
+  /** A value beyond the counter's range counts as its last one. */
   private long getExplicitId(int index) {
-    return !generatedRows.get(index) && rows.get(index)[column] instanceof Long id ? id : 0;
+    return !generatedRows.get(index) && rows.get(index)[column] instanceof Number id
+        ? Numbers.toSaturatedLong(id)
+        : 0;
   }
 
   /** Returns false if it has started an operation. */

@@ -1,5 +1,7 @@
 package io.cellgate.sql.program;
 
+import static java.util.Objects.requireNonNull;
+import io.cellgate.sql.type.Numbers;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.shard.ShardView;
 import io.cellgate.sql.SqlError;
@@ -110,7 +112,7 @@ final class InsertPage {
           new InsertResult.Conflict(newRow.number(), Action.REPLACED, deletedCount, readId(row)));
     }
     if (isIdNew && newRow.idSource() == IdSource.UNCLAIMED) {
-      unclaimedIds.add(readId(row));
+      unclaimedIds.add(Numbers.toSaturatedLong(requireNonNull(row.getValue(idColumn))));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.cellgate.sql.program;
 
+import io.cellgate.sql.type.Numbers;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.sql.expression.BoundExpression;
@@ -66,10 +67,10 @@ public record RowUpdate(
       List<Long> ids) {
     int column = table.findAutoIncrementColumn();
     if (column >= 0
-        && newValues[column] instanceof Long id
-        && id > 0
+        && newValues[column] instanceof Number id
+        && Numbers.toSaturatedLong(id) > 0
         && !id.equals(oldValues[column])) {
-      ids.add(id);
+      ids.add(Numbers.toSaturatedLong(id));
     }
   }
 
