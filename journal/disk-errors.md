@@ -15,6 +15,12 @@ committed. Committing whenever the others are prepared was rejected: the usual c
 shard. The shard now answers "expired", which decides only after all others have answered, and votes older than 3 s are asked for
 again. That is a timing argument: a recovery within the life of a vote, on a participant or a router, can still split an outcome.
 
+A vote's lifetime doubles after each expiry, so a fixed delay in `force-recovery` would not close that gap.
+
+**Snapshots and indexes.** A replica releases its retained snapshots when its applied epoch changes, and a router refuses a snapshot whose
+shard's epoch has risen, since a holder can be cut off. A unique index that lost entries refuses new keys until it is rebuilt. Treating it as a new
+build let a duplicate in, which then failed the rebuild.
+
 **Restored disks.** An unverified replica counts toward all five only for an entry created, or a campaign begun, after its
 restart. This costs a cold start one more entry. These tests replay the counterexamples of the replication models:
 

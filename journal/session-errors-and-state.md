@@ -40,7 +40,19 @@ nothing for 90 s still received its 27 MB.
 ## latin1
 
 Converting statements from latin1 is wrong for a literal that ends up in a `BLOB`, and not converting is wrong for text. Only the column
-decides, after the statement is parsed. So non-ASCII statements are refused, and only results are converted.
+decides, after the statement is parsed. Refusing every non-ASCII statement came first, and broke the shell in the C locale. Converting all
+of them would change `LENGTH`, hashes, passwords and `BLOB`s silently, and a list of such functions would go out of date. So a statement is converted
+if each of its non-ASCII strings is in a position that is known to be safe, and its tables have no binary column.
+
+## Rights and tokens
+
+A statement with a newly presented token first reads the accounts at that token, if it writes or would be denied. Doing so for permitted reads was
+rejected: it doubles their requests, and makes them wait for a second shard. MySQL applies a global `REVOKE` to no open connection at all.
+
+## LOCK TABLES in dump files
+
+A real lock would need the whole table's load in one transaction, which is limited to 64 MiB, or a lock that outlives transactions. So it is refused
+except after a dump's header. Testing only that both key checks are off was too weak: seed scripts do that too.
 
 ## Wrong guesses
 

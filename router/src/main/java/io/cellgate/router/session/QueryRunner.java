@@ -14,7 +14,6 @@ import io.cellgate.router.session.StatementTemplate.CompiledPlan;
 import io.cellgate.router.variables.SessionSettings;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.Select;
-import io.cellgate.sql.ast.ShowStatement;
 import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.execution.Execution;
@@ -164,8 +163,7 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
       transaction.finishStatement();
     }
     Statement statement = requireNonNull(template).getStatement();
-    boolean setsFoundRows =
-!state.diagnostics.isKeepingConditions() && !responder.keepsFoundRows();
+    boolean setsFoundRows = !state.diagnostics.isKeepingConditions() && !responder.keepsFoundRows();
     clearStatement();
     if (columns.getCount() > 0) {
       if (setsFoundRows) {

@@ -2,12 +2,12 @@ package io.cellgate.router.session;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.cellgate.sql.ast.ShowStatement;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.mysql.ResponseWriter;
 import io.cellgate.sql.ast.DdlStatement;
+import io.cellgate.sql.ast.ShowStatement;
 import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.type.Values;
 import java.util.function.Consumer;

@@ -1,7 +1,7 @@
 package io.cellgate.sql.program;
 
 import static java.util.Objects.requireNonNull;
-import io.cellgate.sql.type.Numbers;
+
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.shard.ShardView;
 import io.cellgate.sql.SqlError;
@@ -14,6 +14,7 @@ import io.cellgate.sql.program.InsertResult.Action;
 import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.StoredRow;
 import io.cellgate.sql.schema.TableDefinition;
+import io.cellgate.sql.type.Numbers;
 import io.cellgate.sql.type.Row;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,11 +1,11 @@
 package io.cellgate.sql.program;
 
-import io.cellgate.sql.type.Numbers;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.schema.ColumnDefinition;
 import io.cellgate.sql.schema.TableDefinition;
+import io.cellgate.sql.type.Numbers;
 import io.cellgate.sql.type.Row;
 import java.util.Arrays;
 import java.util.List;
