@@ -52,8 +52,8 @@ public final class EngineResources implements AutoCloseable {
   /**
    * Creates the resources for {@code engineCount} engines.
    *
-   * @param cacheBytes the block cache's size. One write buffer of each engine takes at most as much
-   *     again in all, but at least 1 MiB each; an engine has up to three while it flushes
+   * @param cacheBytes the block cache's size. One write buffer of each engine takes at most half as
+   *     much in all, but at least 1 MiB each; an engine has up to three while it flushes
    */
   public EngineResources(long cacheBytes, int engineCount) {
     if (cacheBytes <= 0 || engineCount <= 0) {
@@ -66,7 +66,9 @@ public final class EngineResources implements AutoCloseable {
     this.checkpointCache = new LRUCache(CHECKPOINT_CACHE_BYTES * Math.min(engineCount, 4), 0);
     this.writeBufferBytes =
         Math.clamp(
-            cacheBytes / Math.max(4, engineCount), MIN_WRITE_BUFFER_BYTES, MAX_WRITE_BUFFER_BYTES);
+            cacheBytes / Math.max(4, 2L * engineCount),
+            MIN_WRITE_BUFFER_BYTES,
+            MAX_WRITE_BUFFER_BYTES);
     // The other half is left for sockets, checkpoints and the log.
     this.maxOpenFiles = Math.clamp(getDescriptorLimit() / 2 / engineCount, 1, 1 << 20);
     int threadCount = Math.min(engineCount, MAX_BACKGROUND_THREADS);

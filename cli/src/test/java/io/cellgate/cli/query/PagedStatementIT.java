@@ -3,6 +3,7 @@ package io.cellgate.cli.query;
 import static io.cellgate.cli.harness.Queries.execute;
 import static io.cellgate.cli.harness.Queries.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cellgate.cli.harness.TestCluster;
 import java.sql.Connection;
@@ -64,6 +65,28 @@ class PagedStatementIT {
     execute(connection, "UPDATE orders SET priority = priority + 5000 WHERE priority >= 0");
     assertThat(queryRows(connection, "SELECT priority - 5000 FROM orders ORDER BY priority"))
         .isEqualTo(IntStream.range(0, ORDER_COUNT).mapToObj(String::valueOf).toList());
+  }
+
+  @Test
+  void updateOfManyRowsOnOneShardIsCountedAndUndoneWhole() throws SQLException {
+    String values =
+        IntStream.range(0, 1000)
+            .mapToObj(id -> "(-1, %d, 0, %d)".formatted(id, id))
+            .collect(Collectors.joining(","));
+    execute(connection, "INSERT INTO orders VALUES " + values);
+    try (Statement statement = connection.createStatement()) {
+      String update = "UPDATE orders SET total = total + %d WHERE buyer_id = -1 ";
+      assertThat(statement.executeUpdate(update.formatted(1) + "ORDER BY id LIMIT 700"))
+          .isEqualTo(700);
+      statement.execute("BEGIN");
+      assertThat(statement.executeUpdate(update.formatted(1))).isEqualTo(1000);
+      // The sum first overflows in the 900th row, after several parts of the page have written.
+      assertThatThrownBy(() -> statement.executeUpdate(update.formatted(Integer.MAX_VALUE - 899)))
+          .hasMessageContaining("Out of range value for column 'total' at row 900");
+      statement.execute("COMMIT");
+    }
+    assertThat(queryRows(connection, "SELECT SUM(total - id) FROM orders WHERE buyer_id = -1"))
+        .containsExactly("1700");
   }
 
   @Test

@@ -38,7 +38,7 @@ final class ResourceUsage {
     for (MemoryPoolMXBean pool : ManagementFactory.getMemoryPoolMXBeans()) {
       if (pool.getType() == MemoryType.HEAP) {
         // The old generation changes in every collection, but records only full ones.
-        boolean isOld = pool.isUsageThresholdSupported();
+        boolean isOld = pool.isUsageThresholdSupported() && !pool.getName().equals("Shenandoah");
         byteCount += (isOld ? pool.getUsage() : pool.getCollectionUsage()).getUsed();
       }
     }

@@ -1,0 +1,43 @@
+# The collector of a node with many replicas
+
+## Problem
+
+A node's flags were chosen for 1,280 small processes: the serial collector, and explicit full collections by `OldGenerationLimit`.
+Recent versions live for 7 s, so nearly all of them survive a young collection. With 213 replicas, a pause stops 213 shards.
+
+## Measurements
+
+256 shards on six nodes, `bench --read-rate 50000`, JDK 25, one run each with `-Xlog:gc,safepoint`. The machine has 32 cores and
+its load average was 65 to 150 from other work, so **all times are inflated and no run sustained the rate**: the clients completed
+between 5,000 and 42,000 reads/s in time. The runs show kinds of pauses, and do not rank the collectors' CPU.
+
+Pauses are the time at the collector's safepoints over the whole run, on all nodes. The other columns are from 12 s under load.
+
+| Collector | Pauses | p50, p90, max, ms | Time in any safepoint, with the wait to reach it | Collector's cores, six nodes | MiB per node |
+|---|---|---|---|---|---|
+| Serial, as with one replica | 267 | 27, 81, 335 | 6.4% | 0.15 | 415 to 436 |
+| G1, 5 ms goal, 4 threads | 245 | 62, 141, 209 | 3.3% | 0.16 | 566 to 631 |
+| ZGC, 1 GiB soft limit | 168 | 0.04, 0.09, 0.16 | 0.11% | 0.16 | 1,095 to 1,152 |
+| Shenandoah, generational, 1 GiB | 144 | 0.10, 0.63, 18 | 0.09% | 0.31 | 829 to 869 |
+| Shenandoah, a cycle at least every 10 s | 216 | 0.09, 0.79, 26 | 0.31% | 0.20 | 719 to 767 |
+
+I expected G1 to meet its goal with a small eden. It shrank eden to about 45 MiB and still used about 70 ms of CPU for each pause,
+counting its concurrent threads, so an idle machine would not bring it to a few milliseconds. Shenandoah's longest pauses are
+probably its workers waiting for a core; that was not checked on an idle machine.
+
+## Decision
+
+Shenandoah without generations, for any node with more than one replica.
+
+- ZGC has the shortest pauses. But it cannot use the startup cache, which is built with compressed pointers: `cellgate --version` loaded
+  no class from it, against 7,467 with Shenandoah. It also took the most memory. It is the fallback on builds without Shenandoah.
+- Generations gain little while the live heap is mostly young versions and large cache arrays, and that mode is new in JDK 25.
+- The heap limit is 2 GiB, because the memory budgets follow it. The 10 s interval keeps the resident size well below that.
+
+Not measured: what the barriers cost the event loop.
+
+The flags depend on the replica count, which only the topology file knows. The cluster launcher passes it in
+`CELLGATE_REPLICA_COUNT`. For a node that is started directly, `bin/cellgate` asks a short-lived JVM first.
+
+`OldGenerationLimit` stays. Routers and nodes with one replica still use collectors that fill their old generation before they collect
+it, and it does nothing under the concurrent ones.
