@@ -92,10 +92,11 @@ class ResilienceScenarioTest extends Scenario {
 
     assertThat(otherReads).allMatch(read -> read.isSuccessful() && getDurationMillis(read) <= 10);
     assertThat(reads).allMatch(read -> read.isSuccessful() && getDurationMillis(read) < 800);
-    // Only those that began before the router detected the failover. Site b has no primary.
+    // Only those that began before the router detected the failover, and after a write of X.
+    // X's primary is in site a, so its loss leaves no such write.
     assertThat(reads)
         .filteredOn(read -> getDurationMillis(read) > 10)
-        .hasSizeLessThanOrEqualTo(lostSite.equals("a") ? 6 : 0);
+        .hasSizeLessThanOrEqualTo(lostSite.equals("b") ? 6 : 0);
     // Below the timeout of a connection to the silent primary.
     assertThat(writes).allMatch(write -> write.isSuccessful() && getDurationMillis(write) < 1800);
   }
