@@ -1,6 +1,7 @@
 package io.cellgate.router.cluster;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.error.ClusterError;
@@ -17,6 +18,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
@@ -25,6 +27,11 @@ import java.util.function.Consumer;
  */
 final class SnapshotLease {
   private static final long LEASE_NANOS = SECONDS.toNanos(30);
+
+  /** A lost connection, such as after a pause of this router, does not mean a lost holder. */
+  private static final long RECONNECT_TIMEOUT_NANOS = SECONDS.toNanos(3);
+
+  private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
 
   private final ClusterClient client;
   private final long id;
@@ -83,8 +90,7 @@ final class SnapshotLease {
           -1);
       return;
     }
-    read(
-        request, List.copyOf(requireNonNull(replicaIndexesByShard.get(request.shard()))), callback);
+    new SnapshotRead(request, callback).tryAllHolders();
   }
 
   void release() {
@@ -125,43 +131,6 @@ final class SnapshotLease {
     }
   }
 
-  private void read(
-      ShardRequest request, List<Integer> replicaIndexes, ReplicaCall.Listener callback) {
-    int shard = request.shard();
-    if (replicaIndexes.isEmpty()) {
-      callback.onReply(
-          new Reply.Failed(
-              ClusterError.SNAPSHOT_UNAVAILABLE,
-              "The replicas that retained the snapshot of shard "
-                  + shard
-                  + " are unreachable or have released it"),
-          -1);
-      return;
-    }
-    Integer replicaIndex = replicaIndexes.getFirst();
-    client
-        .getLinks(shard)
-        .getLink(replicaIndex)
-        .call(
-            new Request.ReadSnapshot(id, request),
-            reply -> {
-              if (reply instanceof Reply.Unavailable
-                  || (reply instanceof Reply.Failed(DatabaseException error)
-                      && error.hasCode(ClusterError.SNAPSHOT_UNAVAILABLE))) {
-                // Later pages start with the other replica.
-                replicaIndexesByShard.computeIfPresent(
-                    shard,
-                    (_, indexes) -> {
-                      indexes.sort(Comparator.comparing(replicaIndex::equals));
-                      return indexes;
-                    });
-                read(request, replicaIndexes.subList(1, replicaIndexes.size()), callback);
-              } else {
-                callback.onReply(reply, replicaIndex);
-              }
-            });
-  }
-
   private long getRecoveryEpoch(int shard) {
     return client.getMonitor().getRoute(shard).recoveryEpoch();
   }
@@ -178,5 +147,73 @@ final class SnapshotLease {
                 .getLinks(shard)
                 .getLink(replicaIndex)
                 .send(new Request.RenewSnapshot(id, leaseNanos, false))));
+  }
+
+  /** One request, which tries each holder in turn, and again while one is only unreachable. */
+  private final class SnapshotRead {
+    private final ShardRequest request;
+    private final ReplicaCall.Listener callback;
+    private boolean hasUnreachableHolder;
+
+    /** Counts from the first failure of all holders, so a pause before it uses none of the time. */
+    private OptionalLong deadlineNanoTime = OptionalLong.empty();
+
+    SnapshotRead(ShardRequest request, ReplicaCall.Listener callback) {
+      this.request = request;
+      this.callback = callback;
+    }
+
+    void tryAllHolders() {
+      hasUnreachableHolder = false;
+      tryHolders(List.copyOf(replicaIndexesByShard.getOrDefault(request.shard(), List.of())));
+    }
+
+    private void tryHolders(List<Integer> replicaIndexes) {
+      if (replicaIndexes.isEmpty()) {
+        retryOrFail();
+        return;
+      }
+      Integer replicaIndex = replicaIndexes.getFirst();
+      client
+          .getLinks(request.shard())
+          .getLink(replicaIndex)
+          .call(
+              new Request.ReadSnapshot(id, request),
+              reply -> {
+                if (reply instanceof Reply.Unavailable
+                    || (reply instanceof Reply.Failed(DatabaseException error)
+                        && error.hasCode(ClusterError.SNAPSHOT_UNAVAILABLE))) {
+                  hasUnreachableHolder |= reply instanceof Reply.Unavailable;
+                  // Later pages start with the other replica.
+                  replicaIndexesByShard.computeIfPresent(
+                      request.shard(),
+                      (_, indexes) -> {
+                        indexes.sort(Comparator.comparing(replicaIndex::equals));
+                        return indexes;
+                      });
+                  tryHolders(replicaIndexes.subList(1, replicaIndexes.size()));
+                } else {
+                  callback.onReply(reply, replicaIndex);
+                }
+              });
+    }
+
+    private void retryOrFail() {
+      long now = client.getLoop().nanoTime();
+      if (deadlineNanoTime.isEmpty()) {
+        deadlineNanoTime = OptionalLong.of(now + RECONNECT_TIMEOUT_NANOS);
+      }
+      if (hasUnreachableHolder && now - deadlineNanoTime.getAsLong() < 0) {
+        client.getLoop().schedule(RETRY_DELAY_NANOS, this::tryAllHolders);
+        return;
+      }
+      callback.onReply(
+          new Reply.Failed(
+              ClusterError.SNAPSHOT_UNAVAILABLE,
+              "The replicas that retained the snapshot of shard "
+                  + request.shard()
+                  + " are unreachable or have released it"),
+          -1);
+    }
   }
 }

@@ -164,6 +164,34 @@ final class ReplicaScenarioTest extends Scenario {
     assertThat(countSeenWrites(snapshot)).containsExactly(1, 1);
   }
 
+  @Test
+  void longSnapshotOutlivesLostConnectionsToAllHolders() {
+    long token = run("a", planWrite(X, Y)).getPosition();
+    Statement lateRead = Statement.create(Kind.GET, X, Y).withDelay(SECONDS.toNanos(10));
+    SessionRecord snapshot =
+        start("c", SessionPlan.create(Mode.LONG_SNAPSHOT, lateRead).withToken(token));
+    runForMillis(9500);
+    cluster.getNodes(0).forEach(Member::crash);
+    runForMillis(1000);
+    heal();
+    simulation.waitForSessions();
+
+    assertThat(snapshot.getError()).isNull();
+    assertThat(countSeenWrites(snapshot)).containsExactly(1, 1);
+  }
+
+  @Test
+  void longSnapshotFailsWhenAllHoldersStayDown() {
+    Statement lateRead = Statement.create(Kind.GET, X).withDelay(SECONDS.toNanos(2));
+    SessionRecord snapshot = start("c", SessionPlan.create(Mode.LONG_SNAPSHOT, lateRead));
+    runForMillis(1500);
+    cluster.getNodes(0).forEach(Member::crash);
+    runForMillis(5000);
+
+    assertThat(snapshot.getError())
+        .matches(error -> error.hasCode(ClusterError.SNAPSHOT_UNAVAILABLE));
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
   void retainedSnapshotIsReleasedOnTheReplicaThatLostAHedge(int slowReplicaIndex) {
