@@ -17,15 +17,11 @@ import java.util.regex.Pattern;
 
 /** A statement in the text protocol, or if {@code prepared} in the binary one. */
 record ClientRequest(String sql, boolean prepared, List<WireParameter> parameters) {
-  /**
-   * The first alternative matches the literals that are syntax, so that they stay. So do those in
-   * CAST to TIME, NULLIF, MIN, MAX, JSON_VALID and calls inside HOUR and the like, where MySQL
-   * treats parameters in ways that cellgate does not follow.
-   */
+  /** The first alternative matches the literals that are syntax, so that they stay. */
   private static final Pattern LITERAL =
       Pattern.compile(
           "(?<syntax>(?:DECIMAL|CHAR|TIME)\\([\\d,]+\\)|(?:LIMIT|OFFSET|BY) \\d+(?:, \\d+)?"
-              + "|(?:ESCAPE |_binary|\\bx)'[^']*'|\\b0x\\w+|, 256\\)|CAST\\([^(]* AS TIME\\(1|NULLIF\\('[^']*'|(?:MIN|MAX|(?:HOUR|MINUTE|SECOND)\\(\\w+)\\([^)]*|JSON_VALID\\(.*)"
+              + "|(?:ESCAPE |_binary|\\bx)'[^']*'|\\b0x\\w+|, 256\\))"
               + "|(?:\\b(?<temporal>DATE|TIMESTAMP|TIME) )?'(?<text>(?:[^'\\\\]|''|\\\\.)*)'"
               + "|(?<![\\w.])(?<number>-?\\d+(?:\\.\\d+)?(?:e\\d+)?)\\b");
 
@@ -44,6 +40,7 @@ record ClientRequest(String sql, boolean prepared, List<WireParameter> parameter
             .replaceAll(literal -> {
               if (literal.group("syntax") != null
                   || literal.group().contains("\\")
+                  || isInConstantDistinctArgument(sql, literal.start())
                   || random.nextBoolean()) {
                 return Matcher.quoteReplacement(literal.group());
               }
@@ -52,7 +49,13 @@ record ClientRequest(String sql, boolean prepared, List<WireParameter> parameter
               // The last digits of a floating-point sum depend on the order of the rows.
               boolean isInexactSum =
                   form.value() instanceof Double && sql.matches(".*(SUM|AVG)\\(.*");
-              parameters.add(isInexactSum ? forms.getFirst() : form);
+              // Whether a server meets an unsigned overflow depends on the rows that it evaluates.
+              boolean mayOverflow =
+                  form.unsigned()
+                      && sql.matches(".* (WHERE|LIMIT) .*")
+                      && (sql.substring(0, literal.start()).matches(".* [-+*] ")
+                          || sql.substring(literal.end()).matches(" [-+*] .*"));
+              parameters.add(isInexactSum || mayOverflow ? forms.getFirst() : form);
               return "?";
             });
     return new ClientRequest(template, true, parameters);
@@ -65,6 +68,19 @@ record ClientRequest(String sql, boolean prepared, List<WireParameter> parameter
   @Override
   public String toString() {
     return prepared ? sql + " with " + parameters : sql;
+  }
+
+  /** For a parameter without columns, MySQL's COUNT(DISTINCT) counts NULL and its SUM can be NULL. */
+  private static boolean isInConstantDistinctArgument(String sql, int offset) {
+    int start = sql.lastIndexOf("(DISTINCT ", offset);
+    if (start < 0) {
+      return false;
+    }
+    int end = start + 1;
+    for (int depth = 1; depth > 0; end++) {
+      depth += sql.charAt(end) == '(' ? 1 : sql.charAt(end) == ')' ? -1 : 0;
+    }
+    return offset < end && !sql.substring(start, end).matches(".*\\b[kc]\\d.*");
   }
 
   private static List<WireParameter> listForms(MatchResult literal, boolean keepsText) {

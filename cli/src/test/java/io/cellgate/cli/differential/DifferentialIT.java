@@ -61,7 +61,7 @@ class DifferentialIT {
         reports.stream().mapToInt(DifferentialRun.Report::errorCount).sum(),
         mismatches.size());
     assertThat(mismatches.stream().limit(MAX_REPORTED_MISMATCHES)).isEmpty();
-    assertThat(refusedCount).as("refused statements").isLessThan(statementCount * 15 / 100);
+    assertThat(refusedCount).as("refused statements").isLessThan(statementCount / 10);
   }
 
   private static DifferentialRun.Report runSeed(long seed, TestCluster cluster, MySqlServer mysql)

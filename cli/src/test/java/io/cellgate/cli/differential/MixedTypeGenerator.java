@@ -35,16 +35,16 @@ final class MixedTypeGenerator {
         ExpressionGenerator.PLACEHOLDER
             .matcher(template)
             .replaceAll(match -> {
-              if (FIXED_PLACEHOLDERS.contains(match.group(1)) || random.nextInt(4) == 0) {
-                return Matcher.quoteReplacement(expressions.expandPlaceholder(match.group(1), 0));
-              }
+              boolean keepsDomain = FIXED_PLACEHOLDERS.contains(match.group(1)) || random.nextInt(4) == 0;
+              String operand = keepsDomain ? expressions.expandPlaceholder(match.group(1), 0) : generateOperand();
               // MySQL's COALESCE overwrites the text of a date literal with that of other operands.
-              String operand = generateOperand();
-              items.add(
-                  template.matches(".*(COALESCE|IFNULL|NULLIF).*")
-                      ? operand.replaceFirst("^(DATE|TIMESTAMP|TIME) ", "")
-                      : operand);
-              return Matcher.quoteReplacement(items.getLast());
+              if (template.matches(".*(COALESCE|IFNULL|NULLIF).*")) {
+                operand = operand.replaceFirst("^(DATE|TIMESTAMP|TIME) ", "");
+              }
+              if (!keepsDomain) {
+                items.add(operand);
+              }
+              return Matcher.quoteReplacement(operand);
             });
     items.addFirst(operation);
     return String.join(", ", items);

@@ -1,5 +1,6 @@
 package io.cellgate.cli.differential;
 
+import java.util.Objects;
 import io.cellgate.cli.differential.GeneratedStatement.Kind;
 import io.cellgate.cli.harness.ProtocolClient;
 import io.cellgate.cli.harness.ProtocolClient.Response;
@@ -47,7 +48,7 @@ record Outcome(
         kind == Kind.SINGLE_OPERATION
                 && (!request.prepared() || !request.parameters().isEmpty())
                 && response.warningCount() > 0
-                && !rows.isEmpty()
+                && !hasNullOperand(request, response)
             ? readWarningCodes(client)
             : List.of());
   }
@@ -71,6 +72,12 @@ record Outcome(
         ? "error " + errorCode + " " + message
         : "%s, warnings %s, %d rows, of which these differ: %s"
             .formatted(columnTypes, warningCodes, rows.size(), ownRows.stream().limit(3).toList());
+  }
+
+  /** Returns whether every row has a NULL operand, after which a server need evaluate no other. */
+  private static boolean hasNullOperand(ClientRequest request, Response response) {
+    return request.parameters().stream().anyMatch(parameter -> parameter.value() == null)
+        || response.rows().stream().allMatch(row -> row.stream().skip(1).anyMatch(Objects::isNull));
   }
 
   /** How often a server evaluates an expression, and so repeats a warning, depends on its plan. */

@@ -20,6 +20,14 @@ final class QueryGenerator {
   }
 
   GeneratedStatement generateQuery() {
+    // MySQL takes FIELD for NULL on a NULL argument, and so turns such a join into an inner join.
+    return Stream.generate(this::generateCandidate)
+        .filter(query -> !query.sql().matches(".* LEFT JOIN .* WHERE .*FIELD\\(.*\\bb\\..*"))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private GeneratedStatement generateCandidate() {
     Table table = tables.get(random.nextInt(tables.size()));
     Source source =
         random.nextInt(6) == 0
@@ -91,7 +99,7 @@ final class QueryGenerator {
             expressions.expand(
                 """
                 COUNT(*)|COUNT({any})|COUNT(DISTINCT {any})|SUM({integer})|SUM({wide_integer})|SUM(ROUND({decimal}, 3))
-                SUM(DISTINCT {integer})|AVG({integer} + 10000000)|AVG(ROUND({decimal}, 2))|AVG(DISTINCT {integer} % 10)|SUM(FLOOR({double} * 8))
+                SUM(DISTINCT {integer})|AVG({integer} + 10000000)|AVG(ROUND({decimal}, 2))|AVG(DISTINCT {integer} % 10)|SUM(FLOOR({double} * 8) % 65536)
                 MIN({any})|MAX({any})|MAX({bytes})|MIN({double} + 0e0)|COUNT(*) * 2 + MAX({integer})
                 COALESCE(SUM({integer} * 1.5), 0)|SUM({integer}) / COUNT(*)
                 """));

@@ -106,14 +106,15 @@ final class ArithmeticBinder {
         .<@Nullable Object>callCollecting(() -> literal.evaluate(Row.EMPTY, new Object[0]));
   }
 
-  /** A function of one number reads a hexadecimal literal as a DOUBLE. */
   private BoundExpression toOnlyOperand(Operator operator, BoundExpression operand) {
     if (operand.type().getFamily().isTemporal()) {
       throw SqlError.unsupported(operator + " of a date or time; add a CAST");
     }
-    return Coercions.isHexadecimal(operand)
-        ? coercions.convert(operand, SqlType.DOUBLE)
-        : coercions.toNumber(operand);
+    if (Coercions.isHexadecimal(operand)) {
+      // MySQL makes it a DOUBLE with no fractional digits, which is not a type here.
+      throw SqlError.unsupported(operator + " of a hexadecimal literal; add a CAST");
+    }
+    return coercions.toNumber(operand);
   }
 
   /** DIV reads text as a DECIMAL, and the other operators as a DOUBLE. */

@@ -175,11 +175,13 @@ public final class Binder {
           bindLogic(Operator.valueOf(unary.operator().name()), List.of(unary.operand()));
       case IS_NULL -> Call.of(Operator.IS_NULL, SqlType.TRUTH_VALUE, bind(unary.operand()));
       case NEGATE -> arithmetic.bindNegation(bind(unary.operand()));
-      case BIT_NOT ->
-          arithmetic.bindBitOperator(
-              Operator.BIT_XOR,
-              bindWithActualType(unary.operand(), SqlType.BIGINT),
-              Constant.of(-1L));
+      case BIT_NOT -> {
+        BoundExpression operand = bindWithActualType(unary.operand(), SqlType.BIGINT);
+        // MySQL derives a binary string, and NULL does not change that type.
+        yield operand instanceof ParameterSlot && operand.type().kind() == TypeKind.NULL
+            ? new Constant(null, SqlType.BYTES)
+            : arithmetic.bindBitOperator(Operator.BIT_XOR, operand, Constant.of(-1L));
+      }
     };
   }
 
@@ -275,6 +277,12 @@ public final class Binder {
         && call.operator() == Operator.UNIX_TIMESTAMP) {
       // As an integer, it is its whole seconds.
       operand = arithmetic.bindRounding(Operator.FLOOR, operand, Constant.of(0L));
+    } else if (type.kind() == TypeKind.BIGINT
+        && operand.type().getFamily() == TypeFamily.FLOATING_POINT
+        && operand instanceof Call call
+        && call.operator() == Operator.CASE) {
+      // A DECIMAL branch rounds half away from zero, and a DOUBLE one to even.
+      return Coercions.mapBranches(call, type, branch -> Call.of(Operator.CAST, type, branch));
     } else if (type.getFamily().isNumber()
         && (operand.type().kind() == TypeKind.ENUM || Coercions.isHexadecimal(operand))) {
       operand = coercions.toNumber(operand);

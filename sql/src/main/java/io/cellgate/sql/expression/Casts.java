@@ -1,5 +1,7 @@
 package io.cellgate.sql.expression;
 
+import io.cellgate.sql.type.Temporals;
+import java.time.Duration;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.Warnings;
 import io.cellgate.sql.type.Assignment;
@@ -31,6 +33,12 @@ final class Casts {
     return switch (target.kind()) {
       case DECIMAL -> fitDecimal(target, (BigDecimal) value);
       case FLOAT -> fitFloat((Double) value);
+      case TIME -> {
+        if (((Duration) value).isZero() && Temporals.toTime(values[0]) instanceof Duration exact && exact.isNegative()) {
+          throw SqlError.unsupported("rounding the TIME " + Assignment.quote(values[0]) + " to a negative zero");
+        }
+        yield value;
+      }
       case CHAR -> {
         String prefix = StringFunctions.getPrefix((String) value, target.length());
         if (!prefix.equals(value)) {

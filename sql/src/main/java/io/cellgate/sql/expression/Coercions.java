@@ -1,5 +1,6 @@
 package io.cellgate.sql.expression;
 
+import java.util.function.UnaryOperator;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.type.SqlType;
 import io.cellgate.sql.type.TypeFamily;
@@ -38,10 +39,14 @@ final class Coercions {
       return operand;
     }
     checkConvertible(source, type);
+    if (type.getFamily().isNumber() && hasDateBranch(operand)) {
+      // MySQL's number has the digits of a time in some contexts only.
+      throw SqlError.unsupported("a choice between a DATE and a DATETIME as a number; add a CAST");
+    }
     if (operand instanceof Call call
         && call.operator() == Operator.CASE
         && (source.getFamily().isNumber() || type.getFamily().isNumber())) {
-      return convertBranches(call, type);
+      return mapBranches(call, type, branch -> convert(branch, type));
     }
     if (operand instanceof ParameterSlot
         && source.kind() == TypeKind.DECIMAL
@@ -67,17 +72,28 @@ final class Coercions {
   }
 
   /** MySQL converts the chosen branch from its own type, so IF(TRUE, 1, 2.5) has the text 1. */
-  private Call convertBranches(Call call, SqlType type) {
+  static Call mapBranches(Call call, SqlType type, UnaryOperator<BoundExpression> conversion) {
     List<BoundExpression> operands = new ArrayList<>(call.operands());
     for (int index = 0; index < operands.size(); index++) {
       if (Logic.isBranch(call, index)) {
         BoundExpression branch = operands.get(index);
         boolean isConverted =
-            branch instanceof Call conversion && conversion.operator() == Operator.BRANCH_CONVERT;
-        operands.set(index, convert(isConverted ? branch.getOperands().getFirst() : branch, type));
+            branch instanceof Call wrapper && wrapper.operator() == Operator.BRANCH_CONVERT;
+        operands.set(index, conversion.apply(isConverted ? branch.getOperands().getFirst() : branch));
       }
     }
     return new Call(Operator.CASE, type, operands);
+  }
+
+  private static boolean hasDateBranch(BoundExpression operand) {
+    if (!(operand instanceof Call call) || call.type().kind() != TypeKind.DATETIME) {
+      return false;
+    }
+    return switch (call.operator()) {
+      case CONVERT, BRANCH_CONVERT -> call.getOperandType(0).kind() == TypeKind.DATE;
+      case CASE, COALESCE -> call.operands().stream().anyMatch(Coercions::hasDateBranch);
+      default -> false;
+    };
   }
 
   static void checkConvertible(SqlType source, SqlType target) {

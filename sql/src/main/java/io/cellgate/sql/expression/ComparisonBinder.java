@@ -41,6 +41,13 @@ final class ComparisonBinder {
           "Operand should contain " + left.size() + " column(s)");
     }
     int lastIndex = left.size() - 1;
+    if (lastIndex == 0 && (JsonComparison.isJson(left.getFirst()) || JsonComparison.isJson(right.getFirst()))) {
+      return JsonComparison.bindComparison(operator, countRepetition(left.getFirst()), countRepetition(right.getFirst()));
+    }
+    for (int index = 0; lastIndex > 0 && index <= lastIndex; index++) {
+      checkRowElements(left.get(index), right.get(index));
+      checkRowElements(right.get(index), left.get(index));
+    }
     if (operator == Operator.EQUAL
         || operator == Operator.NULL_SAFE_EQUAL
         || operator == Operator.NOT_EQUAL) {
@@ -70,11 +77,17 @@ final class ComparisonBinder {
   Call bindIn(List<BoundExpression> operand, List<List<BoundExpression>> candidates) {
     boolean isScalar =
         operand.size() == 1 && candidates.stream().allMatch(candidate -> candidate.size() == 1);
+    if (isScalar && JsonComparison.isJson(operand.getFirst())) {
+      return combineConditions(
+          Operator.OR,
+          candidates.stream().map(candidate -> bindRowComparison(Operator.EQUAL, operand, candidate)).toList());
+    }
     List<Call> equalities =
         isScalar
             ? bindEqualities(
                 Stream.concat(operand.stream(), candidates.stream().map(List::getFirst)).toList())
             : candidates.stream()
+                .map(candidate -> candidates.size() > 1 ? requireIntegers(operand, candidate) : candidate)
                 .map(candidate -> bindRowComparison(Operator.EQUAL, operand, candidate))
                 .toList();
     if (!isScalar) {
@@ -104,6 +117,33 @@ final class ComparisonBinder {
           && hasMixedTypes(candidates.stream().map(candidate -> candidate.get(element)))) {
         throw SqlError.unsupported("a row IN whose candidates have different types");
       }
+      if (candidates.size() > 1
+          && isString(operand.get(index))
+          && candidates.stream().anyMatch(candidate -> candidate.get(element).type().getFamily().isNumber())) {
+        throw SqlError.unsupported("a row IN that compares a string with numbers");
+      }
+    }
+  }
+
+  /** MySQL reads each candidate for an integer element as an integer, so 1.4 would equal 1. */
+  private static List<BoundExpression> requireIntegers(List<BoundExpression> operand, List<BoundExpression> candidate) {
+    List<BoundExpression> checked = new ArrayList<>(candidate);
+    for (int index = 0; index < Math.min(operand.size(), candidate.size()); index++) {
+      BoundExpression value = candidate.get(index);
+      if (operand.get(index).type().getFamily() == TypeFamily.INTEGER
+          && value.type().getFamily() != TypeFamily.INTEGER
+          && value.type().kind() != TypeKind.NULL
+          && !Coercions.isHexadecimal(value)) {
+        checked.set(index, Call.of(Operator.REQUIRE_INTEGER, value.type(), value));
+      }
+    }
+    return checked;
+  }
+
+  /** MySQL fails on such text if it is invalid, even where an earlier element decides the result. */
+  private static void checkRowElements(BoundExpression date, BoundExpression text) {
+    if (date.type().getFamily().isTemporal() && isString(text) && text instanceof Call call && call.operator() != Operator.CONVERT && text.isConstant()) {
+      throw SqlError.unsupported("comparing a date or time with computed text in a row; add a CAST");
     }
   }
 
@@ -187,7 +227,7 @@ final class ComparisonBinder {
     }
     if (type.kind() == TypeKind.JSON) {
       throw SqlError.unsupported(
-          "comparing JSON values; compare the text from ->> or JSON_UNQUOTE");
+          "JSON values in this kind of comparison; compare the text from ->> or JSON_UNQUOTE");
     }
     if (family.isStringOrBytes() && otherFamily.isStringOrBytes()) {
       SqlType common = SqlType.ofString(CollationResolution.resolve(List.of(operand, other)));

@@ -38,6 +38,10 @@ final class Conversions {
             && !Numbers.isInRange(SqlType.BIGINT, Numbers.roundToInteger(value))) {
           raiseTruncation("DECIMAL", value);
         }
+        if (source.getFamily() == TypeFamily.FLOATING_POINT
+            && !Numbers.isInRange(SqlType.BIGINT, Numbers.roundToInteger(value))) {
+          throw SqlError.unsupported("a " + source.kind() + " beyond 2^63 as an integer");
+        }
         yield Numbers.toSaturatedLong(truncateText(value));
       }
       case DECIMAL -> Numbers.toDecimal(value);
@@ -72,6 +76,9 @@ final class Conversions {
 
   /** MySQL compares invalid text as a zero date, which cellgate cannot represent. */
   static Object convertForComparison(Call call, Object[] values) {
+    if (call.type().kind() == TypeKind.TIME && Temporals.hasDatePart(values[0])) {
+      throw createInvalidTemporalError(call.type(), values[0]);
+    }
     Object result = Temporals.convert(call.type(), values[0]);
     if (result == null) {
       if (Warnings.isStrictMode()) {
@@ -91,6 +98,18 @@ final class Conversions {
     double number = Numbers.toDouble(values[0]);
     BigDecimal integer = Numbers.roundToInteger(values[0]);
     return integer.doubleValue() == number ? integer : BigDecimal.valueOf(number);
+  }
+
+  static Object requireInteger(Call call, Object[] values) {
+    Object value = values[0];
+    boolean isInteger =
+        value instanceof Number
+            ? Numbers.toDecimal(value).stripTrailingZeros().scale() <= 0
+            : TextFormat.toText(value).matches(" *[+-]?\\d+(\\.0*)? *");
+    if (!isInteger || !fitsBits(Numbers.toDecimal(value))) {
+      throw SqlError.unsupported("a row IN that compares an integer with " + Assignment.quote(value));
+    }
+    return value;
   }
 
   static BigDecimal roundToScale(Call call, Object[] values) {

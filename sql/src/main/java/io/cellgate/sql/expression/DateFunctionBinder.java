@@ -108,11 +108,8 @@ final class DateFunctionBinder {
     if (value.type().getFamily().isStringOrBytes()) {
       throw SqlError.unsupported("TIME() of a string; use CAST(... AS TIME)");
     }
-    return bindConversion(
-        value,
-        value instanceof ParameterSlot
-            ? Coercions.PRECISE_TIME
-            : SqlType.ofTime(getSecondsScale(value)));
+    boolean isPrecise = value instanceof ParameterSlot && value.type().kind() != TypeKind.DATE;
+    return bindConversion(value, isPrecise ? Coercions.PRECISE_TIME : SqlType.ofTime(getSecondsScale(value)));
   }
 
   /** Is a call even if it changes nothing, so that the result is not described as a column. */

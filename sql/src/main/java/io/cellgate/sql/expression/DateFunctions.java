@@ -1,5 +1,9 @@
 package io.cellgate.sql.expression;
 
+import io.cellgate.sql.type.TypeFamily;
+import java.util.List;
+import java.time.temporal.WeekFields;
+import java.time.DayOfWeek;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.sql.SqlError;
@@ -27,6 +31,8 @@ final class DateFunctions {
 
   /** The end of MySQL's range for Unix times, 3001-01-18 23:59:59. */
   private static final long MAX_UNIX_SECONDS = 32_536_771_199L;
+
+  private static final double MIN_TRUNCATED_SECONDS = 1e18;
 
   private DateFunctions() {}
 
@@ -90,6 +96,9 @@ final class DateFunctions {
 
   static @Nullable Object fromUnixTime(Call call, Object[] values) {
     BigDecimal seconds = Numbers.toDecimal(values[0]);
+    if (call.getOperandType(0).getFamily() != TypeFamily.INTEGER && seconds.abs().doubleValue() >= MIN_TRUNCATED_SECONDS) {
+      Conversions.raiseTruncation("DECIMAL", seconds);
+    }
     long micros = Numbers.toSaturatedLong(seconds.movePointRight(SqlType.MAX_SECONDS_SCALE));
     return seconds.signum() < 0 || micros / Temporals.MICROS_PER_SECOND > MAX_UNIX_SECONDS
         ? null
@@ -131,13 +140,31 @@ final class DateFunctions {
           case "p" -> "a";
           case "r" -> "hh:mm:ss a";
           case "T" -> "HH:mm:ss";
-          case "D", "U", "u", "V", "v", "w", "X", "x" ->
-              throw SqlError.unsupported("%" + specifier + " in DATE_FORMAT");
           default -> null;
         };
     return pattern == null
-        ? specifier
+        ? formatComputedField(dateTime.toLocalDate(), specifier)
         : DateTimeFormatter.ofPattern(pattern, Locale.US).format(dateTime);
+  }
+
+  private static String formatComputedField(LocalDate date, String specifier) {
+    WeekFields fromSunday = WeekFields.of(DayOfWeek.SUNDAY, 7);
+    int day = date.getDayOfMonth();
+    return switch (specifier) {
+      case "D" -> day + (day / 10 == 1 || day % 10 > 3 ? "th" : List.of("th", "st", "nd", "rd").get(day % 10));
+      case "w" -> Integer.toString(date.getDayOfWeek().getValue() % 7);
+      case "U" -> formatDigits(date.get(fromSunday.weekOfYear()), 2);
+      case "u" -> formatDigits(date.get(WeekFields.ISO.weekOfYear()), 2);
+      case "V" -> formatDigits(date.get(fromSunday.weekOfWeekBasedYear()), 2);
+      case "v" -> formatDigits(date.get(WeekFields.ISO.weekOfWeekBasedYear()), 2);
+      case "X" -> formatDigits(date.get(fromSunday.weekBasedYear()), 4);
+      case "x" -> formatDigits(date.get(WeekFields.ISO.weekBasedYear()), 4);
+      default -> specifier;
+    };
+  }
+
+  private static String formatDigits(int value, int digitCount) {
+    return String.format(Locale.ROOT, "%0" + digitCount + "d", value);
   }
 
   private static LocalDateTime toDateTime(Object date) {

@@ -32,7 +32,7 @@ final class IntegerDigits {
         BoundExpression operand = operands.getFirst();
         yield count(operand) + (call.type().scale() < operand.type().scale() ? 1 : 0);
       }
-      case UNIX_TIMESTAMP -> 11;
+      case UNIX_TIMESTAMP -> call.type().scale() > 0 ? 11 : countForType(call.type());
       case EXTRACT -> 4;
       case SIGN -> 1;
       case CHAR_LENGTH, LOCATE, FIND_IN_SET, ASCII, STRCMP -> 10;

@@ -58,6 +58,11 @@ public enum Operator {
   /** CONVERT to a date or time that refuses a malformed value. */
   COMPARISON_CONVERT(propagateNull(Conversions::convertForComparison)),
 
+  /** Its operand, which is refused unless it is an integer. */
+  REQUIRE_INTEGER(propagateNull(Conversions::requireInteger)),
+  /** A negative number, 0 or a positive number, by the order of JSON values. */
+  JSON_COMPARE(propagateNull(JsonComparison::compare)),
+
   ROUND_TO_SCALE(propagateNull(Conversions::roundToScale)),
 
   ADD(propagateNull(Arithmetic::add)),

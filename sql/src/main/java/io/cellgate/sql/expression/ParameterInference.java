@@ -1,5 +1,6 @@
 package io.cellgate.sql.expression;
 
+import io.cellgate.sql.type.TypeFamily;
 import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.ast.Expression.Parameter;
 import io.cellgate.sql.type.SqlType;
@@ -55,6 +56,9 @@ public final class ParameterInference {
     }
     if (node instanceof Parameter(int index)) {
       types[index] = widenType(type);
+      if (type.equals(SqlType.YEAR)) {
+        modes[index] = ParameterSignature.Mode.YEAR;
+      }
     } else {
       boolean isNumeric = !getDefaultType(node).equals(SqlType.STRING);
       SqlType operandType =
@@ -93,21 +97,40 @@ public final class ParameterInference {
     switch (binary.operator()) {
       case EQUAL, NULL_SAFE_EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL ->
           shareRowTypes(operands, getType);
+      case INTEGER_DIVIDE -> {
+        if (operands.stream().allMatch(this::isUntyped)) {
+          assignType(binary.left(), SqlType.BIGINT);
+        }
+        shareType(operands, getType, true);
+      }
       default -> operands.forEach(operand -> assignType(operand, SqlType.BIGINT));
     }
   }
 
   private void inferArguments(Expression.Call call, Function<Expression, SqlType> getType) {
     List<Expression> arguments = call.arguments();
-    if (call.name().equals("NULLIF") || call.name().equals("FIELD")) {
-      shareType(arguments, getType, false);
+    if (call.name().equals("FIELD")) {
+      // FIELD compares by its first argument's collation, and a parameter has the connection's.
+      shareType(arguments, getType.andThen(type -> type.getFamily() == TypeFamily.STRING ? SqlType.STRING : type), false);
     }
     for (int index = 0; index < arguments.size(); index++) {
       Expression argument = arguments.get(index);
       assignType(
           argument instanceof Expression.Interval interval ? interval.amount() : argument,
           ArgumentTypes.getDefault(call, index));
+      if (argument instanceof Parameter parameter && call.name().equals("TIMEDIFF")) {
+        inheritType(parameter);
+      } else if (ArgumentTypes.countsCharacters(call.name())) {
+        markCharacterOperands(argument);
+      }
     }
+  }
+
+  private void markCharacterOperands(Expression node) {
+    if (node instanceof Parameter(int index) && modes[index] == ParameterSignature.Mode.DERIVED) {
+      modes[index] = ParameterSignature.Mode.CHARACTERS;
+    }
+    (node instanceof Expression.Call call ? call.arguments() : getTypeOperands(node)).forEach(this::markCharacterOperands);
   }
 
   /** Compared operands share a type, and compared rows do so for each element. */
@@ -171,6 +194,7 @@ public final class ParameterInference {
             case "IF" -> arguments.stream().skip(1).toList();
             case "COALESCE",
                 "IFNULL",
+                "NULLIF",
                 "GREATEST",
                 "LEAST",
                 "MOD",

@@ -1,5 +1,6 @@
 package io.cellgate.sql.expression;
 
+import static java.util.Objects.requireNonNull;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.type.Assignment;
 import io.cellgate.sql.type.Literals;
@@ -36,6 +37,10 @@ public final class ParameterSignature {
     DERIVED,
     /** The operand of CAST: a string is read as the derived type, and then any type fits. */
     INHERITED,
+    /** DERIVED from YEAR(), for which MySQL reads text only when it is used, and checks no sign. */
+    YEAR,
+    /** DERIVED, inside a function that MySQL applies to the bytes of a binary value. */
+    CHARACTERS,
     /** An assigned value or a row count, which is used as it was sent. */
     ACTUAL
   }
@@ -45,7 +50,7 @@ public final class ParameterSignature {
    *
    * @param expressions what each placeholder stands for in a plan that runs with {@code values}
    */
-  public record Binding(@Nullable Object[] values, List<BoundExpression> expressions) {}
+  public record Binding(@Nullable Object[] values, List<BoundExpression> expressions, boolean usesDerivedTypes) {}
 
   ParameterSignature(List<BoundExpression> slots, List<Mode> modes) {
     this.slots = slots;
@@ -66,10 +71,13 @@ public final class ParameterSignature {
     for (int index = 0; index < values.length; index++) {
       Object value = values[index];
       SqlType type = slots.get(index).type();
-      if (value != null && modes.get(index) != Mode.ACTUAL) {
+      Mode mode = modes.get(index);
+      if (value != null && mode == Mode.YEAR) {
+        usesDerivedTypes &= acceptsYear(value);
+      } else if (value != null && (mode != Mode.ACTUAL || isParsedBeforeAssignment(type, value))) {
         value = isText(value) ? parseText(type, value) : value;
         values[index] = value;
-        usesDerivedTypes &= modes.get(index) == Mode.INHERITED || acceptsValue(type, value);
+        usesDerivedTypes &= mode == Mode.INHERITED || mode == Mode.ACTUAL || acceptsValue(type, value);
       }
     }
     // Most executions keep every slot, and then find their plan by the identity of the list.
@@ -87,7 +95,40 @@ public final class ParameterSignature {
       }
       values[index] = value == null ? null : convertValue(expression, toValue(value));
     }
-    return new Binding(values, changedSlots == null ? slots : changedSlots);
+    return new Binding(values, changedSlots == null ? slots : changedSlots, usesDerivedTypes);
+  }
+
+  boolean hasTypesOf(ParameterSignature other) {
+    return slots.equals(other.slots);
+  }
+
+  /** Returns the signature in which each value of {@code binding} but NULL has kept its type. */
+  ParameterSignature withTypesOf(Binding binding) {
+    List<BoundExpression> newSlots = new ArrayList<>(slots);
+    List<Mode> newModes = new ArrayList<>(modes);
+    for (int index = 0; index < slots.size(); index++) {
+      Mode mode = modes.get(index);
+      if (binding.values()[index] != null && mode != Mode.ACTUAL) {
+        newSlots.set(index, binding.expressions().get(index));
+        newModes.set(index, mode == Mode.YEAR ? Mode.DERIVED : mode);
+      }
+    }
+    return new ParameterSignature(newSlots, newModes);
+  }
+
+  /** Returns whether the type that YEAR() derives holds {@code value}, and refuses what MySQL misreads. */
+  private static boolean acceptsYear(Object value) {
+    boolean isInteger = value instanceof Long || value instanceof BigInteger;
+    if ((isInteger || isText(value)) && !TextFormat.toText(requireNonNull(toValue(value))).matches("\\d{1,18}")) {
+      throw SqlError.unsupported("the parameter " + Assignment.quote(requireNonNull(toValue(value))) + " beside YEAR(); add a CAST");
+    }
+    return isInteger || isText(value);
+  }
+
+  /** MySQL reads these strings before it assigns them, which changes their errors and notes. */
+  private static boolean isParsedBeforeAssignment(SqlType type, Object value) {
+    return value instanceof String text
+        && (type.unsigned() ? text.startsWith("-") : type.kind() == TypeKind.TIME && Temporals.hasDatePart(text));
   }
 
   private BoundExpression bindValue(int index, Object value, boolean usesDerivedTypes) {
@@ -108,6 +149,9 @@ public final class ParameterSignature {
     }
     boolean isBytes =
         value instanceof byte[] bytes && Literals.decodeString(bytes) instanceof byte[];
+    if (mode == Mode.CHARACTERS && !isBytes && derived.getFamily() == TypeFamily.STRING && value instanceof byte[] bytes && TextFormat.toText(bytes).length() != bytes.length) {
+      throw SqlError.unsupported("a binary parameter with non-ASCII text in this function; send a string");
+    }
     return isBytes ? new ParameterSlot(index, SqlType.BYTES) : slots.get(index);
   }
 
@@ -146,7 +190,7 @@ public final class ParameterSignature {
     String text = TextFormat.toText(value);
     if (family.isTemporal()) {
       SqlType parsedType =
-          family == TypeFamily.TIME
+          family == TypeFamily.TIME && !Temporals.hasDatePart(text)
               ? type
               : Temporals.isDateWithoutTime(text) ? SqlType.DATE : Coercions.PRECISE_DATETIME;
       return Objects.requireNonNullElse(Temporals.convert(parsedType, text), value);

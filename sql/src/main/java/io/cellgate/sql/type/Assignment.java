@@ -32,8 +32,8 @@ public final class Assignment {
   private static final Pattern INTEGER_WITH_EMPTY_EXPONENT =
       Pattern.compile("\\s*+[+-]?[\\d.]++[eE][+-]?");
 
-  private static final Pattern DATE_BEFORE_TIME =
-      Pattern.compile("\\s*+(\\d{12}|\\d+\\D\\d+\\D\\d+[T ]+\\d)");
+  /** MySQL stores a time for empty text, and for a number with an exponent. */
+  private static final Pattern TIME_WITHOUT_FIELDS = Pattern.compile("\\s*+([+-]?[\\d.]++[eE][+-]?\\d++\\s*+)?");
 
   private Assignment() {}
 
@@ -166,6 +166,9 @@ public final class Assignment {
     boolean isFloat = type.kind() == TypeKind.FLOAT;
     double maximum = isFloat ? Float.MAX_VALUE : Double.MAX_VALUE;
     double number = Numbers.toDecimal(value).doubleValue();
+    if (number == 0 && !(value instanceof BigDecimal) && TextFormat.toText(value).strip().startsWith("-") && Numbers.startsWithNumber(TextFormat.toText(value))) {
+      number = -0.0;
+    }
     if (Math.abs(number) > maximum) {
       raiseOutOfRange(columnName);
       number = Math.copySign(maximum, number);
@@ -280,6 +283,9 @@ public final class Assignment {
     if (member != null) {
       return member;
     }
+    if (!(value instanceof Number) && text.matches("0{1,5}")) {
+      throw SqlError.unsupported("storing the empty ENUM value, " + quote(value) + ", in column '" + columnName + "'");
+    }
     double index =
         value instanceof Number || text.matches("\\d{1,5}") ? Numbers.toDouble(value) : 0;
     if (index < 1 || index >= type.enumValues().size() + 1) {
@@ -292,10 +298,10 @@ public final class Assignment {
   private static Object convertToTemporal(SqlType type, Object value, String columnName) {
     // MySQL rounds the seconds before it drops the time.
     Object temporal = Temporals.convert(type.kind() == TypeKind.DATE ? WHOLE_SECONDS : type, value);
-    if (temporal == null && value instanceof Number) {
+    if (temporal == null && (value instanceof Number || (type.kind() == TypeKind.TIME && TIME_WITHOUT_FIELDS.matcher(TextFormat.toText(value)).matches()))) {
       // MySQL pads a short number with zeros, and reads a long one as a date.
       throw SqlError.unsupported(
-          "the number %s as a %s for column '%s'".formatted(quote(value), type.kind(), columnName));
+          "the value %s as a %s for column '%s'".formatted(quote(value), type.kind(), columnName));
     }
     if (temporal == null || (type.kind() == TypeKind.TIMESTAMP && !isInTimestampRange(temporal))) {
       Warnings.raiseWarning(createIncorrectTemporalError(type, value, columnName));
@@ -304,7 +310,7 @@ public final class Assignment {
     boolean dropsPart =
         switch (type.kind()) {
           case DATE -> Temporals.toMicros(temporal) % Temporals.MICROS_PER_DAY != 0;
-          case TIME -> hasDatePart(value);
+          case TIME -> Temporals.hasDatePart(value);
           default -> false;
         };
     if (dropsPart && Warnings.isStrictMode()) {
@@ -317,15 +323,6 @@ public final class Assignment {
       noteTruncation(columnName);
     }
     return type.kind() == TypeKind.DATE ? ((LocalDateTime) temporal).toLocalDate() : temporal;
-  }
-
-  /**
-   * Returns whether {@code value}, which is a valid time, is text or a number that starts with a
-   * date.
-   */
-  private static boolean hasDatePart(Object value) {
-    return !(value instanceof Temporal || value instanceof Duration)
-        && DATE_BEFORE_TIME.matcher(TextFormat.toText(value)).lookingAt();
   }
 
   private static boolean isInTimestampRange(Object dateTime) {

@@ -37,6 +37,8 @@ public final class Temporals {
       Pattern.compile("(-)?(?:(\\d{1,2}) )?(\\d{1,9}):([0-5]?\\d)(?::([0-5]?\\d)(?:\\.(\\d*))?)?");
   private static final Pattern COMPACT_TIME =
       Pattern.compile("(-)?()(\\d{0,3}?)(\\d{0,2}?)(\\d{1,2})(?:\\.(\\d*))?");
+  private static final Pattern DATE_BEFORE_TIME =
+      Pattern.compile("\\s*+(\\d{12}|\\d+\\D\\d+\\D\\d+[T ]+\\d)");
   private static final long[] MICROS_PER_UNIT_BY_SCALE = {
     1_000_000, 100_000, 10_000, 1000, 100, 10, 1
   };
@@ -75,6 +77,12 @@ public final class Temporals {
     }
     String digits = matcher.group(7);
     return digits == null ? 0 : Math.min(digits.length(), SqlType.MAX_SECONDS_SCALE);
+  }
+
+  /** Returns whether {@code value} is text or a number that has a date before its time. */
+  public static boolean hasDatePart(Object value) {
+    return !(value instanceof Temporal || value instanceof Duration)
+        && DATE_BEFORE_TIME.matcher(toText(value)).lookingAt();
   }
 
   public static boolean isDateWithoutTime(String text) {
