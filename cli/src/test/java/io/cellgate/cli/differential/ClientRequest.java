@@ -61,6 +61,11 @@ record ClientRequest(String sql, boolean prepared, List<WireParameter> parameter
     return new ClientRequest(template, true, parameters);
   }
 
+  /** Returns whether MySQL can convert a literal, and warn about it, when it prepares this. */
+  boolean isConvertedWhenPrepared() {
+    return prepared && (parameters.isEmpty() || sql.matches(".*(' [<=>]+ |[<=>] ').*"));
+  }
+
   ProtocolClient.Response send(ProtocolClient client) {
     return prepared ? client.execute(sql, parameters) : client.query(sql);
   }

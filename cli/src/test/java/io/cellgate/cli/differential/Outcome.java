@@ -44,9 +44,8 @@ record Outcome(
         "",
         response.columns().stream().map(column -> describeType(column, kind)).toList(),
         rows,
-        // MySQL converts the literals of a prepared statement, and warns, when it is prepared.
         kind == Kind.SINGLE_OPERATION
-                && (!request.prepared() || !request.parameters().isEmpty())
+                && !request.isConvertedWhenPrepared()
                 && response.warningCount() > 0
                 && !hasNullOperand(request, response)
             ? readWarningCodes(client)

@@ -1,5 +1,6 @@
 package io.cellgate.cli.differential;
 
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cellgate.cli.harness.MySqlServer;
@@ -57,9 +58,7 @@ class ValuesIT {
     ProtocolClient.Response response =
         parts.length == 1
             ? client.query(parts[0])
-            : client.execute(
-                parts[0],
-                Arrays.stream(parts[1].split("; ")).map(ValuesIT::parseParameter).toList());
+            : client.executeRepeatedly(parts[0], Arrays.stream(parts[1].split(" then ")).map(ValuesIT::parseParameters).toList());
     if (response.errorCode() != 0) {
       return "error " + response.errorCode();
     }
@@ -75,6 +74,10 @@ class ValuesIT {
     return response.warningCount() == 0
         ? rows
         : (rows + " warning " + client.query("SHOW WARNINGS").rows().getFirst().get(1)).strip();
+  }
+
+  private static List<WireParameter> parseParameters(String text) {
+    return Arrays.stream(text.split("; ")).map(ValuesIT::parseParameter).toList();
   }
 
   private static WireParameter parseParameter(String text) {

@@ -74,6 +74,11 @@ public final class ProtocolClient implements AutoCloseable {
 
   /** Prepares {@code sql}, executes it once and closes it. */
   public Response execute(String sql, List<WireParameter> parameters) {
+    return executeRepeatedly(sql, List.of(parameters));
+  }
+
+  /** Prepares {@code sql} once, executes it with each list, and returns the last response. */
+  public Response executeRepeatedly(String sql, List<List<WireParameter>> parameterLists) {
     socket.writeCommands(
         Unpooled.buffer().writeByte(COM_STMT_PREPARE).writeBytes(sql.getBytes(UTF_8)));
     ByteBuf prepared = socket.readPacket();
@@ -84,10 +89,13 @@ public final class ProtocolClient implements AutoCloseable {
     int columnCount = prepared.readUnsignedShortLE();
     readColumns(prepared.readUnsignedShortLE());
     readColumns(columnCount);
+    Response response = null;
+    for (List<WireParameter> parameters : parameterLists) {
     ByteBuf command = Unpooled.buffer().writeByte(COM_STMT_EXECUTE).writeIntLE(statementId);
     writeParameters(command.writeByte(0).writeIntLE(1), parameters);
     socket.writeCommands(command);
-    Response response = readResponse(true);
+    response = readResponse(true);
+}
     socket.writeCommands(Unpooled.buffer().writeByte(COM_STMT_CLOSE).writeIntLE(statementId));
     return response;
   }
