@@ -110,7 +110,8 @@ record Outcome(
           default -> column.type().name();
         };
     if (!isExact || column.originalTable().isEmpty()) {
-      return type;
+      // Drivers read TINYINT(1) as a Boolean.
+      return isExact && type.equals("TINY") && column.length() == 1 ? "BOOLEAN" : type;
     }
     int comparedFlags =
         ColumnDefinition.NOT_NULL_FLAG

@@ -69,6 +69,7 @@ public record Aggregate(
       case MIN, MAX ->
           switch (type.kind()) {
             case DECIMAL -> getDecimalType(scale, 0);
+            case TINYINT -> SqlType.ofInteger(TypeKind.TINYINT, type.unsigned());
             case ENUM -> SqlType.ofString(type.collation());
             default -> type;
           };

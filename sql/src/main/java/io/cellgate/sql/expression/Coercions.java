@@ -48,6 +48,9 @@ final class Coercions {
         && (source.getFamily().isNumber() || type.getFamily().isNumber())) {
       return mapBranches(call, type, branch -> convert(branch, type));
     }
+    if (isMalformedParameter(operand) && source.getFamily().isNumber() && type.getFamily().isStringOrBytes()) {
+      return convert(operand.getOperands().getFirst(), type);
+    }
     if (operand instanceof ParameterSlot
         && source.kind() == TypeKind.DECIMAL
         && type.getFamily().isStringOrBytes()) {
@@ -60,6 +63,10 @@ final class Coercions {
   /** Returns {@code branch} as a result of a CASE of {@code type}. */
   BoundExpression convertBranch(BoundExpression branch, SqlType type) {
     TypeKind kind = branch.type().kind();
+    if (type.getFamily().isNumber() && isMalformedParameter(branch)) {
+      // MySQL sends the text in a numeric column.
+      throw SqlError.unsupported("a parameter that is not a number as a numeric result");
+    }
     if (type.getFamily().isNumber() && kind != TypeKind.NULL && kind != type.kind()) {
       return Call.of(Operator.BRANCH_CONVERT, type, branch);
     }
@@ -151,6 +158,14 @@ final class Coercions {
         && call.operator() == Operator.CONVERT
         && call.getOperandType(0).equals(SqlType.HEXADECIMAL)
         && call.type().equals(SqlType.BYTES);
+  }
+
+  /** Returns whether {@code operand} is text that could not be read as its parameter's type. */
+  static boolean isMalformedParameter(BoundExpression operand) {
+    return operand instanceof Call call
+        && call.operator() == Operator.CONVERT
+        && call.operands().getFirst() instanceof ParameterSlot parameter
+        && parameter.type().getFamily().isStringOrBytes();
   }
 
   static BoundExpression unwrapHexadecimal(BoundExpression operand) {

@@ -28,6 +28,8 @@ final class CommonType {
     int scale = types.stream().mapToInt(SqlType::scale).max().orElse(0);
     if (types.stream().allMatch(SqlType.JSON::equals)
         || (first.getFamily().isNumber()
+            // Drivers would read a result of TINYINT(1) as a Boolean.
+            && !first.equals(SqlType.BOOLEAN)
             && first.kind() != TypeKind.BIT
             && types.stream().allMatch(first::equals))) {
       return first;

@@ -163,6 +163,11 @@ final class ComparisonBinder {
 
   /** Returns the comparison of the first operand with each of the others, for IN and CASE. */
   List<Call> bindEqualities(List<BoundExpression> operands) {
+    if (isString(operands.getFirst())
+        && operands.stream().anyMatch(operand -> operand.type().getFamily().isTemporal())
+        && hasMixedTypes(operands.stream().skip(1))) {
+      throw SqlError.unsupported("comparing a string with dates or times and other types at once");
+    }
     List<BoundExpression> unified = unifyCollations(operands);
     return unified.stream()
         .skip(1)

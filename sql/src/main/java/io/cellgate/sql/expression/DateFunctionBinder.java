@@ -191,10 +191,6 @@ final class DateFunctionBinder {
       throw SqlError.unsupported("UNIX_TIMESTAMP of a binary string");
     }
     Coercions.checkConvertible(value.type(), Coercions.PRECISE_DATETIME);
-    boolean isMalformedParameter =
-        value instanceof Call call
-            && call.operator() == Operator.CONVERT
-            && call.operands().getFirst() instanceof ParameterSlot;
     int scale =
         value.type().getFamily() == TypeFamily.DATETIME
             ? value.type().scale()
@@ -202,7 +198,7 @@ final class DateFunctionBinder {
     return Call.of(
         Operator.UNIX_TIMESTAMP,
         scale == 0 ? SqlType.BIGINT : SqlType.ofDecimal(scale),
-        isMalformedParameter ? value.getOperands().getFirst() : value);
+        Coercions.isMalformedParameter(value) ? value.getOperands().getFirst() : value);
   }
 
   /** A literal has the fractional digits that it is written with, and other text can have six. */

@@ -89,9 +89,13 @@ final class DateFunctions {
     long micros = dateTime == null ? 0 : Temporals.toMicros(dateTime);
     long seconds = micros / Temporals.MICROS_PER_SECOND;
     boolean isInRange = seconds > 0 && seconds <= MAX_UNIX_SECONDS;
-    return call.type().kind() == TypeKind.DECIMAL
-        ? BigDecimal.valueOf(isInRange ? micros : 0, SqlType.MAX_SECONDS_SCALE)
-        : (Object) (isInRange ? seconds : 0L);
+    if (call.type().kind() != TypeKind.DECIMAL) {
+      return isInRange ? seconds : 0L;
+    }
+    // Whole seconds have no fractional digits in MySQL, which shortens their quotients.
+    return isInRange && micros % Temporals.MICROS_PER_SECOND != 0
+        ? BigDecimal.valueOf(micros, SqlType.MAX_SECONDS_SCALE)
+        : BigDecimal.valueOf(isInRange ? seconds : 0);
   }
 
   static @Nullable Object fromUnixTime(Call call, Object[] values) {

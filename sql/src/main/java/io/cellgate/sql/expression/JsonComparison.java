@@ -27,6 +27,8 @@ final class JsonComparison {
   }
 
   static Call bindComparison(Operator operator, BoundExpression left, BoundExpression right) {
+    // MySQL does not use the collation, but fails if there is none.
+    CollationResolution.resolve(List.of(left, right));
     Call order = Call.of(Operator.JSON_COMPARE, SqlType.BIGINT, toOperand(left), toOperand(right));
     if (operator != Operator.NULL_SAFE_EQUAL) {
       return Call.of(operator, SqlType.TRUTH_VALUE, order, Constant.of(0L));

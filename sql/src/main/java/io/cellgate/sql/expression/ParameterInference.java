@@ -113,24 +113,31 @@ public final class ParameterInference {
       // FIELD compares by its first argument's collation, and a parameter has the connection's.
       shareType(arguments, getType.andThen(type -> type.getFamily() == TypeFamily.STRING ? SqlType.STRING : type), false);
     }
+    boolean subtractsTimes =
+        call.name().equals("TIMEDIFF")
+            && arguments.stream().anyMatch(this::isUntyped)
+            && arguments.stream().anyMatch(argument -> !isUntyped(argument) && getType.apply(argument).kind() == TypeKind.TIME);
     for (int index = 0; index < arguments.size(); index++) {
       Expression argument = arguments.get(index);
+      if (call.name().equals("TIME") && isUntyped(argument)) {
+        markOperands(argument, ParameterSignature.Mode.TIME_PART);
+      }
       assignType(
           argument instanceof Expression.Interval interval ? interval.amount() : argument,
-          ArgumentTypes.getDefault(call, index));
-      if (argument instanceof Parameter parameter && call.name().equals("TIMEDIFF")) {
+          subtractsTimes ? Coercions.PRECISE_TIME : ArgumentTypes.getDefault(call, index));
+      if (argument instanceof Parameter parameter && subtractsTimes) {
         inheritType(parameter);
       } else if (ArgumentTypes.countsCharacters(call.name())) {
-        markCharacterOperands(argument);
+        markOperands(argument, ParameterSignature.Mode.CHARACTERS);
       }
     }
   }
 
-  private void markCharacterOperands(Expression node) {
+  private void markOperands(Expression node, ParameterSignature.Mode mode) {
     if (node instanceof Parameter(int index) && modes[index] == ParameterSignature.Mode.DERIVED) {
-      modes[index] = ParameterSignature.Mode.CHARACTERS;
+      modes[index] = mode;
     }
-    (node instanceof Expression.Call call ? call.arguments() : getTypeOperands(node)).forEach(this::markCharacterOperands);
+    (node instanceof Expression.Call call ? call.arguments() : getTypeOperands(node)).forEach(operand -> markOperands(operand, mode));
   }
 
   /** Compared operands share a type, and compared rows do so for each element. */

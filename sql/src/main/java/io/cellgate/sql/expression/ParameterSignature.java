@@ -41,6 +41,8 @@ public final class ParameterSignature {
     YEAR,
     /** DERIVED, inside a function that MySQL applies to the bytes of a binary value. */
     CHARACTERS,
+    /** DERIVED inside TIME(), where a DATE fits too. */
+    TIME_PART,
     /** An assigned value or a row count, which is used as it was sent. */
     ACTUAL
   }
@@ -77,7 +79,7 @@ public final class ParameterSignature {
       } else if (value != null && (mode != Mode.ACTUAL || isParsedBeforeAssignment(type, value))) {
         value = isText(value) ? parseText(type, value) : value;
         values[index] = value;
-        usesDerivedTypes &= mode == Mode.INHERITED || mode == Mode.ACTUAL || acceptsValue(type, value);
+        usesDerivedTypes &= mode == Mode.INHERITED || mode == Mode.ACTUAL || acceptsValue(type, value) || (mode == Mode.TIME_PART && value instanceof LocalDate);
       }
     }
     // Most executions keep every slot, and then find their plan by the identity of the list.
