@@ -23,6 +23,8 @@ final class QueryGenerator {
     // MySQL takes FIELD for NULL on a NULL argument, and so turns such a join into an inner join.
     return Stream.generate(this::generateCandidate)
         .filter(query -> !query.sql().matches(".* LEFT JOIN .* WHERE .*FIELD\\(.*\\bb\\..*"))
+        // MySQL's SHA2 of these can hash another operand than the one that they return.
+        .filter(query -> !query.sql().matches(".*SHA2\\((GREATEST|LEAST)\\(.*"))
         .findFirst()
         .orElseThrow();
   }

@@ -44,11 +44,10 @@ final class ArgumentTypes {
           "EXTRACT",
           "TIMESTAMPDIFF",
           "DATEDIFF",
-          "TIMEDIFF",
           "LAST_DAY",
           "UNIX_TIMESTAMP" ->
           DATETIME;
-      case "TIME" -> Coercions.PRECISE_TIME;
+      case "TIME", "TIMEDIFF" -> Coercions.PRECISE_TIME;
       case "DATE_ADD", "DATE_SUB", "ADDDATE", "SUBDATE" ->
           getIntervalType(
               call.arguments().getLast() instanceof Expression.Interval interval

@@ -67,6 +67,10 @@ final class Arithmetic {
   }
 
   static @Nullable Object divideToInteger(Call call, Object[] values) {
+    if (values[0].equals(Long.MIN_VALUE) && values[1].equals(1L)) {
+      // MySQL checks the range of the quotient's magnitude.
+      return checkRange(call, Numbers.MIN_SIGNED.subtract(BigDecimal.ONE));
+    }
     return checkDivisor(values[1])
         ? checkRange(
             call,

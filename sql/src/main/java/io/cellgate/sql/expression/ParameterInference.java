@@ -113,10 +113,6 @@ public final class ParameterInference {
       // FIELD compares by its first argument's collation, and a parameter has the connection's.
       shareType(arguments, getType.andThen(type -> type.getFamily() == TypeFamily.STRING ? SqlType.STRING : type), false);
     }
-    boolean subtractsTimes =
-        call.name().equals("TIMEDIFF")
-            && arguments.stream().anyMatch(this::isUntyped)
-            && arguments.stream().anyMatch(argument -> !isUntyped(argument) && getType.apply(argument).kind() == TypeKind.TIME);
     for (int index = 0; index < arguments.size(); index++) {
       Expression argument = arguments.get(index);
       if (call.name().equals("TIME") && isUntyped(argument)) {
@@ -124,8 +120,8 @@ public final class ParameterInference {
       }
       assignType(
           argument instanceof Expression.Interval interval ? interval.amount() : argument,
-          subtractsTimes ? Coercions.PRECISE_TIME : ArgumentTypes.getDefault(call, index));
-      if (argument instanceof Parameter parameter && subtractsTimes) {
+          ArgumentTypes.getDefault(call, index));
+      if (argument instanceof Parameter parameter && call.name().equals("TIMEDIFF")) {
         inheritType(parameter);
       } else if (ArgumentTypes.countsCharacters(call.name())) {
         markOperands(argument, ParameterSignature.Mode.CHARACTERS);
