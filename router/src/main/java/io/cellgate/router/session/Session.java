@@ -1,5 +1,6 @@
 package io.cellgate.router.session;
 
+import io.cellgate.sql.expression.ParameterHistory;
 import io.cellgate.core.auth.PasswordHash;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
@@ -363,6 +364,7 @@ final class Session implements CommandHandler {
     private final @Nullable String database;
     private final Collation collation = state.getSettings().connectionCollation;
     private final int parameterCount;
+    private final ParameterHistory parameterHistory = new ParameterHistory();
     private WeakReference<StatementTemplate> cachedTemplate;
 
     Prepared(byte[] text, StatementTemplate template) {
@@ -387,6 +389,7 @@ final class Session implements CommandHandler {
                 && (exceedsUtf8mb3(text)
                     || Arrays.stream(parameters).anyMatch(Session::exceedsUtf8mb3));
         state.setPreparedCollation(collation);
+        state.parameterHistory = parameterHistory;
         StatementTemplate template = cachedTemplate.get();
         if (template == null) {
           template = server.statements.getPreparedTemplate(text, database);

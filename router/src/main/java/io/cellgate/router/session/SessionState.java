@@ -1,5 +1,6 @@
 package io.cellgate.router.session;
 
+import io.cellgate.sql.expression.ParameterHistory;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.position.PositionToken;
 import io.cellgate.core.runtime.Callback;
@@ -65,6 +66,9 @@ public final class SessionState implements StatementEnvironment, VariableReader 
 
   /** The connection collation that the running prepared statement keeps from PREPARE, or null. */
   private @Nullable Collation preparedCollation;
+
+  /** That of the running statement, if it {@link #isPrepared}. */
+  ParameterHistory parameterHistory = new ParameterHistory();
 
   /** By variable name, or by "" for the database; null while there are none. */
   private @Nullable Map<String, StateChange> unreportedChanges;

@@ -117,7 +117,7 @@ final class StatementTemplate {
     ParameterSignature.Binding binding =
         isNormalized || parameters.length == 0
             ? null
-            : getSignature(catalog, parameters.length, state).bindValues(parameters);
+            : bindValues(getSignature(catalog, parameters.length, state), parameters, state);
     @Nullable Object[] values = binding == null ? parameters : binding.values();
     List<CompiledPlan> cachedPlans = plans;
     for (int index = 0; index < cachedPlans.size(); index++) {
@@ -143,6 +143,10 @@ final class StatementTemplate {
               .toList();
     }
     return new BoundPlan(compiled, values);
+  }
+
+  private static ParameterSignature.Binding bindValues(ParameterSignature signature, @Nullable Object[] parameters, SessionState state) {
+    return state.isPrepared() ? state.parameterHistory.bindValues(signature, parameters) : signature.bindValues(parameters);
   }
 
   private ParameterSignature getSignature(Catalog catalog, int parameterCount, SessionState state) {

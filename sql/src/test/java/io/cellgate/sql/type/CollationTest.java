@@ -23,6 +23,13 @@ class CollationTest {
   }
 
   @Test
+  void utf8mb3ColumnRefusesSupplementaryCharacters() {
+    SqlType type = SqlType.ofString(Collation.forCharacterSet("utf8"));
+    assertThat(Assignment.convert(type, "中", "c")).isEqualTo("中");
+    assertThatThrownBy(() -> Assignment.convert(type, "😀", "c")).hasMessageContaining("Incorrect string value");
+  }
+
+  @Test
   void collationsDifferAsInMySql() {
     assertThat(Collation.DEFAULT.compare("Straße", "STRASSE")).isZero();
     assertThat(Collation.DEFAULT.compare("a", "a ")).isNegative();
