@@ -25,7 +25,8 @@ record ClientRequest(String sql, boolean prepared, List<WireParameter> parameter
               + "|(?:\\b(?<temporal>DATE|TIMESTAMP|TIME) )?'(?<text>(?:[^'\\\\]|''|\\\\.)*)'"
               + "|(?<![\\w.])(?<number>-?\\d+(?:\\.\\d+)?(?:e\\d+)?)\\b");
 
-  private static final Pattern CONSTANT_AGGREGATE_START = Pattern.compile("(?<=SUM)\\(|\\(DISTINCT ");
+  private static final Pattern CONSTANT_AGGREGATE_START =
+      Pattern.compile("(?<=SUM)\\(|\\(DISTINCT ");
 
   static ClientRequest ofText(String sql) {
     return new ClientRequest(sql, false, List.of());
@@ -50,10 +51,11 @@ record ClientRequest(String sql, boolean prepared, List<WireParameter> parameter
               List<WireParameter> forms = listForms(literal, keepsText);
               WireParameter form = forms.get(random.nextInt(forms.size()));
               // The last digits of a floating-point sum depend on the order of the rows, and those
-// of a grouped average of DECIMAL(65,30) on whether an index orders the groups.
+              // of a grouped average of DECIMAL(65,30) on whether an index orders the groups.
               boolean isInexactSum =
                   (form.value() instanceof Double && sql.matches(".*(SUM|AVG)\\(.*"))
- || (form.type() == FieldType.DECIMAL && sql.matches(".*AVG\\(.* GROUP BY .*"));
+                      || (form.type() == FieldType.DECIMAL
+                          && sql.matches(".*AVG\\(.* GROUP BY .*"));
               // Whether a server meets an unsigned overflow depends on the rows that it evaluates.
               boolean mayOverflow =
                   form.unsigned()
@@ -82,14 +84,21 @@ record ClientRequest(String sql, boolean prepared, List<WireParameter> parameter
 
   /** MySQL reads the TIME 100:00:00 as a date, and fails in JSON_VALID instead of returning 0. */
   private static boolean isMisreadAsParameter(String prefix, String literal) {
-    return (literal.endsWith("'100:00:00'") && prefix.endsWith("CAST("))
+    return (literal.endsWith("'100:00:00'") && prefix.matches(".*(CAST|HOUR)\\("))
         || (prefix.endsWith("JSON_VALID(") && !literal.matches("'[\\[{\"].*"));
   }
 
-  /** For a parameter without columns, MySQL's COUNT(DISTINCT) counts NULL and its SUM can be NULL. */
+  /**
+   * For a parameter without columns, MySQL's COUNT(DISTINCT) counts NULL and its SUM can be NULL.
+   */
   private static boolean isInConstantAggregate(String sql, int offset) {
     int start =
-        CONSTANT_AGGREGATE_START.matcher(sql.substring(0, offset)).results().mapToInt(MatchResult::start).max().orElse(-1);
+        CONSTANT_AGGREGATE_START
+            .matcher(sql.substring(0, offset))
+            .results()
+            .mapToInt(MatchResult::start)
+            .max()
+            .orElse(-1);
     if (start < 0) {
       return false;
     }

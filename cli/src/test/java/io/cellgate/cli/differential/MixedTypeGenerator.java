@@ -35,8 +35,12 @@ final class MixedTypeGenerator {
         ExpressionGenerator.PLACEHOLDER
             .matcher(template)
             .replaceAll(match -> {
-              boolean keepsDomain = FIXED_PLACEHOLDERS.contains(match.group(1)) || random.nextInt(4) == 0;
-              String operand = keepsDomain ? expressions.expandPlaceholder(match.group(1), 0) : generateOperand();
+              boolean keepsDomain =
+                  FIXED_PLACEHOLDERS.contains(match.group(1)) || random.nextInt(4) == 0;
+              String operand =
+                  keepsDomain
+                      ? expressions.expandPlaceholder(match.group(1), 0)
+                      : generateOperand();
               // MySQL's COALESCE overwrites the text of a date literal with that of other operands.
               if (template.matches(".*(COALESCE|IFNULL|NULLIF).*")) {
                 operand = operand.replaceFirst("^(DATE|TIMESTAMP|TIME) ", "");

@@ -1,6 +1,5 @@
 package io.cellgate.cli.differential;
 
-import java.util.Objects;
 import io.cellgate.cli.differential.GeneratedStatement.Kind;
 import io.cellgate.cli.harness.ProtocolClient;
 import io.cellgate.cli.harness.ProtocolClient.Response;
@@ -10,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.stream.Collectors;
 
 /**

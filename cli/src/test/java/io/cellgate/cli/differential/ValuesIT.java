@@ -1,6 +1,5 @@
 package io.cellgate.cli.differential;
 
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cellgate.cli.harness.MySqlServer;
@@ -13,6 +12,7 @@ import java.io.InputStream;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.Collectors;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
@@ -58,7 +58,9 @@ class ValuesIT {
     ProtocolClient.Response response =
         parts.length == 1
             ? client.query(parts[0])
-            : client.executeRepeatedly(parts[0], Arrays.stream(parts[1].split(" then ")).map(ValuesIT::parseParameters).toList());
+            : client.executeRepeatedly(
+                parts[0],
+                Arrays.stream(parts[1].split(" then ")).map(ValuesIT::parseParameters).toList());
     if (response.errorCode() != 0) {
       return "error " + response.errorCode();
     }

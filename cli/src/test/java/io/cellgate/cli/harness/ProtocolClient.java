@@ -91,11 +91,11 @@ public final class ProtocolClient implements AutoCloseable {
     readColumns(columnCount);
     Response response = null;
     for (List<WireParameter> parameters : parameterLists) {
-    ByteBuf command = Unpooled.buffer().writeByte(COM_STMT_EXECUTE).writeIntLE(statementId);
-    writeParameters(command.writeByte(0).writeIntLE(1), parameters);
-    socket.writeCommands(command);
-    response = readResponse(true);
-}
+      ByteBuf command = Unpooled.buffer().writeByte(COM_STMT_EXECUTE).writeIntLE(statementId);
+      writeParameters(command.writeByte(0).writeIntLE(1), parameters);
+      socket.writeCommands(command);
+      response = readResponse(true);
+    }
     socket.writeCommands(Unpooled.buffer().writeByte(COM_STMT_CLOSE).writeIntLE(statementId));
     return response;
   }

@@ -1,6 +1,5 @@
 package io.cellgate.router.session;
 
-import io.cellgate.sql.expression.ParameterHistory;
 import io.cellgate.core.auth.PasswordHash;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
@@ -19,6 +18,7 @@ import io.cellgate.sql.ast.SessionStatement;
 import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.catalog.Account;
 import io.cellgate.sql.catalog.Catalog;
+import io.cellgate.sql.expression.ParameterHistory;
 import io.cellgate.sql.parser.ConvertedText;
 import io.cellgate.sql.parser.NormalizedStatement;
 import io.cellgate.sql.parser.ParsedStatement;

@@ -1,6 +1,5 @@
 package io.cellgate.router.session;
 
-import io.cellgate.sql.expression.ParameterHistory;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.position.PositionToken;
 import io.cellgate.core.runtime.Callback;
@@ -21,6 +20,7 @@ import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.Database;
 import io.cellgate.sql.execution.QueryResources;
 import io.cellgate.sql.execution.StatementEnvironment;
+import io.cellgate.sql.expression.ParameterHistory;
 import io.cellgate.sql.expression.SessionValue;
 import io.cellgate.sql.plan.VariableReader;
 import io.cellgate.sql.type.Collation;

@@ -145,8 +145,11 @@ final class StatementTemplate {
     return new BoundPlan(compiled, values);
   }
 
-  private static ParameterSignature.Binding bindValues(ParameterSignature signature, @Nullable Object[] parameters, SessionState state) {
-    return state.isPrepared() ? state.parameterHistory.bindValues(signature, parameters) : signature.bindValues(parameters);
+  private static ParameterSignature.Binding bindValues(
+      ParameterSignature signature, @Nullable Object[] parameters, SessionState state) {
+    return state.isPrepared()
+        ? state.parameterHistory.bindValues(signature, parameters)
+        : signature.bindValues(parameters);
   }
 
   private ParameterSignature getSignature(Catalog catalog, int parameterCount, SessionState state) {

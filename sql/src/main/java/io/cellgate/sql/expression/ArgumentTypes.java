@@ -66,7 +66,8 @@ final class ArgumentTypes {
 
   /** Returns whether the function's result depends on the characters that a string's bytes form. */
   static boolean countsCharacters(String functionName) {
-    return functionName.matches("LEFT|RIGHT|SUBSTR(ING)?|MID|[LR]PAD|REVERSE|CHAR(ACTER)?_LENGTH|LOCATE|INSTR|UPPER|LOWER|[UL]CASE");
+    return functionName.matches(
+        "LEFT|RIGHT|SUBSTR(ING)?|MID|[LR]PAD|REVERSE|CHAR(ACTER)?_LENGTH|LOCATE|INSTR|UPPER|LOWER|[UL]CASE");
   }
 
   private static SqlType getFieldType(@Nullable DateField field) {

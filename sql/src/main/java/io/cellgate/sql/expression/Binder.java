@@ -75,7 +75,10 @@ public final class Binder {
     }
     // Only the expression's type knows how many fractional digits its text has.
     boolean hasScale = type.kind() == TypeKind.DECIMAL || type.getFamily().isTemporal();
-    if (hasScale && columnFamily.isStringOrBytes() && columnType.kind() != TypeKind.ENUM && columnType.kind() != TypeKind.JSON) {
+    if (hasScale
+        && columnFamily.isStringOrBytes()
+        && columnType.kind() != TypeKind.ENUM
+        && columnType.kind() != TypeKind.JSON) {
       return coercions.toText(value);
     }
     return value;

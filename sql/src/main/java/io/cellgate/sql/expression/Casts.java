@@ -1,16 +1,18 @@
 package io.cellgate.sql.expression;
 
-import io.cellgate.sql.type.Temporals;
-import java.time.Duration;
+import static java.util.Objects.requireNonNull;
+
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.Warnings;
 import io.cellgate.sql.type.Assignment;
 import io.cellgate.sql.type.Numbers;
 import io.cellgate.sql.type.SqlType;
+import io.cellgate.sql.type.Temporals;
 import io.cellgate.sql.type.TypeFamily;
 import io.cellgate.sql.type.TypeKind;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.time.Duration;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -34,8 +36,10 @@ final class Casts {
       case DECIMAL -> fitDecimal(target, (BigDecimal) value);
       case FLOAT -> fitFloat((Double) value);
       case TIME -> {
-        if (((Duration) value).isZero() && Temporals.toTime(values[0]) instanceof Duration exact && exact.isNegative()) {
-          throw SqlError.unsupported("rounding the TIME " + Assignment.quote(values[0]) + " to a negative zero");
+        if (((Duration) value).isZero()
+            && requireNonNull(Temporals.toTime(values[0])).isNegative()) {
+          throw SqlError.unsupported(
+              "rounding the TIME " + Assignment.quote(values[0]) + " to a negative zero");
         }
         yield value;
       }

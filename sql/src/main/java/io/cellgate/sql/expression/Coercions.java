@@ -1,12 +1,12 @@
 package io.cellgate.sql.expression;
 
-import java.util.function.UnaryOperator;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.type.SqlType;
 import io.cellgate.sql.type.TypeFamily;
 import io.cellgate.sql.type.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** MySQL's implicit conversions: decides the type that operands need, and converts them to it. */
 final class Coercions {
@@ -48,7 +48,9 @@ final class Coercions {
         && (source.getFamily().isNumber() || type.getFamily().isNumber())) {
       return mapBranches(call, type, branch -> convert(branch, type));
     }
-    if (isMalformedParameter(operand) && source.getFamily().isNumber() && type.getFamily().isStringOrBytes()) {
+    if (isMalformedParameter(operand)
+        && source.getFamily().isNumber()
+        && type.getFamily().isStringOrBytes()) {
       return convert(operand.getOperands().getFirst(), type);
     }
     if (operand instanceof ParameterSlot
@@ -86,7 +88,8 @@ final class Coercions {
         BoundExpression branch = operands.get(index);
         boolean isConverted =
             branch instanceof Call wrapper && wrapper.operator() == Operator.BRANCH_CONVERT;
-        operands.set(index, conversion.apply(isConverted ? branch.getOperands().getFirst() : branch));
+        operands.set(
+            index, conversion.apply(isConverted ? branch.getOperands().getFirst() : branch));
       }
     }
     return new Call(Operator.CASE, type, operands);

@@ -49,7 +49,9 @@ final class CommonType {
 
   private static SqlType resolveNumber(List<SqlType> types, int scale) {
     TypeKind kind = types.stream().map(SqlType::kind).reduce(CommonType::mergeKinds).orElseThrow();
-    if (kind == TypeKind.SMALLINT && types.contains(SqlType.YEAR) && types.stream().anyMatch(type -> type.kind() == TypeKind.TINYINT)) {
+    if (kind == TypeKind.SMALLINT
+        && types.contains(SqlType.YEAR)
+        && types.stream().anyMatch(type -> type.kind() == TypeKind.TINYINT)) {
       // MySQL's result is a TINYINT, which wraps around when it is sorted.
       throw SqlError.unsupported("a choice between YEAR() and a TINYINT; add a CAST");
     }

@@ -41,8 +41,10 @@ final class ComparisonBinder {
           "Operand should contain " + left.size() + " column(s)");
     }
     int lastIndex = left.size() - 1;
-    if (lastIndex == 0 && (JsonComparison.isJson(left.getFirst()) || JsonComparison.isJson(right.getFirst()))) {
-      return JsonComparison.bindComparison(operator, countRepetition(left.getFirst()), countRepetition(right.getFirst()));
+    if (lastIndex == 0
+        && (JsonComparison.isJson(left.getFirst()) || JsonComparison.isJson(right.getFirst()))) {
+      return JsonComparison.bindComparison(
+          operator, countRepetition(left.getFirst()), countRepetition(right.getFirst()));
     }
     for (int index = 0; lastIndex > 0 && index <= lastIndex; index++) {
       checkRowElements(left.get(index), right.get(index));
@@ -80,14 +82,17 @@ final class ComparisonBinder {
     if (isScalar && JsonComparison.isJson(operand.getFirst())) {
       return combineConditions(
           Operator.OR,
-          candidates.stream().map(candidate -> bindRowComparison(Operator.EQUAL, operand, candidate)).toList());
+          candidates.stream()
+              .map(candidate -> bindRowComparison(Operator.EQUAL, operand, candidate))
+              .toList());
     }
     List<Call> equalities =
         isScalar
             ? bindEqualities(
                 Stream.concat(operand.stream(), candidates.stream().map(List::getFirst)).toList())
             : candidates.stream()
-                .map(candidate -> candidates.size() > 1 ? requireIntegers(operand, candidate) : candidate)
+                .map(candidate ->
+                    candidates.size() > 1 ? requireIntegers(operand, candidate) : candidate)
                 .map(candidate -> bindRowComparison(Operator.EQUAL, operand, candidate))
                 .toList();
     if (!isScalar) {
@@ -119,14 +124,16 @@ final class ComparisonBinder {
       }
       if (candidates.size() > 1
           && isString(operand.get(index))
-          && candidates.stream().anyMatch(candidate -> candidate.get(element).type().getFamily().isNumber())) {
+          && candidates.stream()
+              .anyMatch(candidate -> candidate.get(element).type().getFamily().isNumber())) {
         throw SqlError.unsupported("a row IN that compares a string with numbers");
       }
     }
   }
 
   /** MySQL reads each candidate for an integer element as an integer, so 1.4 would equal 1. */
-  private static List<BoundExpression> requireIntegers(List<BoundExpression> operand, List<BoundExpression> candidate) {
+  private static List<BoundExpression> requireIntegers(
+      List<BoundExpression> operand, List<BoundExpression> candidate) {
     List<BoundExpression> checked = new ArrayList<>(candidate);
     for (int index = 0; index < Math.min(operand.size(), candidate.size()); index++) {
       BoundExpression value = candidate.get(index);
@@ -140,10 +147,17 @@ final class ComparisonBinder {
     return checked;
   }
 
-  /** MySQL fails on such text if it is invalid, even where an earlier element decides the result. */
+  /**
+   * MySQL fails on such text if it is invalid, even where an earlier element decides the result.
+   */
   private static void checkRowElements(BoundExpression date, BoundExpression text) {
-    if (date.type().getFamily().isTemporal() && isString(text) && text instanceof Call call && call.operator() != Operator.CONVERT && text.isConstant()) {
-      throw SqlError.unsupported("comparing a date or time with computed text in a row; add a CAST");
+    if (date.type().getFamily().isTemporal()
+        && isString(text)
+        && text instanceof Call call
+        && call.operator() != Operator.CONVERT
+        && text.isConstant()) {
+      throw SqlError.unsupported(
+          "comparing a date or time with computed text in a row; add a CAST");
     }
   }
 

@@ -107,7 +107,8 @@ final class Conversions {
             ? Numbers.toDecimal(value).stripTrailingZeros().scale() <= 0
             : TextFormat.toText(value).matches(" *[+-]?\\d+(\\.0*)? *");
     if (!isInteger || !fitsBits(Numbers.toDecimal(value))) {
-      throw SqlError.unsupported("a row IN that compares an integer with " + Assignment.quote(value));
+      throw SqlError.unsupported(
+          "a row IN that compares an integer with " + Assignment.quote(value));
     }
     return value;
   }

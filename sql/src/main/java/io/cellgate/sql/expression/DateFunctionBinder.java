@@ -109,7 +109,8 @@ final class DateFunctionBinder {
       throw SqlError.unsupported("TIME() of a string; use CAST(... AS TIME)");
     }
     boolean isPrecise = value instanceof ParameterSlot && value.type().kind() != TypeKind.DATE;
-    return bindConversion(value, isPrecise ? Coercions.PRECISE_TIME : SqlType.ofTime(getSecondsScale(value)));
+    return bindConversion(
+        value, isPrecise ? Coercions.PRECISE_TIME : SqlType.ofTime(getSecondsScale(value)));
   }
 
   /** Is a call even if it changes nothing, so that the result is not described as a column. */

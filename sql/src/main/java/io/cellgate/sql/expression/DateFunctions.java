@@ -1,9 +1,5 @@
 package io.cellgate.sql.expression;
 
-import io.cellgate.sql.type.TypeFamily;
-import java.util.List;
-import java.time.temporal.WeekFields;
-import java.time.DayOfWeek;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.sql.SqlError;
@@ -12,14 +8,18 @@ import io.cellgate.sql.type.Numbers;
 import io.cellgate.sql.type.SqlType;
 import io.cellgate.sql.type.Temporals;
 import io.cellgate.sql.type.TextFormat;
+import io.cellgate.sql.type.TypeFamily;
 import io.cellgate.sql.type.TypeKind;
 import java.math.BigDecimal;
+import java.time.DayOfWeek;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
 import java.time.temporal.TemporalAdjusters;
+import java.time.temporal.WeekFields;
+import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -39,6 +39,10 @@ final class DateFunctions {
   /** If the date is a string, so is the result, which has a time only if it needs one. */
   static @Nullable Object addInterval(Call call, Object[] values) {
     IntervalUnit unit = IntervalUnit.valueOf((String) values[0]);
+    if (Math.abs(Numbers.toDouble(values[1])) >= 0x1p63) {
+      // MySQL wraps it around.
+      throw SqlError.unsupported("an interval of 2^63 or more");
+    }
     LocalDateTime start =
         (LocalDateTime) Conversions.convertToTemporal(Coercions.PRECISE_DATETIME, values[2]);
     LocalDateTime result = start == null ? null : unit.addTo(start, values[1]);
@@ -100,7 +104,8 @@ final class DateFunctions {
 
   static @Nullable Object fromUnixTime(Call call, Object[] values) {
     BigDecimal seconds = Numbers.toDecimal(values[0]);
-    if (call.getOperandType(0).getFamily() != TypeFamily.INTEGER && seconds.abs().doubleValue() >= MIN_TRUNCATED_SECONDS) {
+    if (call.getOperandType(0).getFamily() != TypeFamily.INTEGER
+        && seconds.abs().doubleValue() >= MIN_TRUNCATED_SECONDS) {
       Conversions.raiseTruncation("DECIMAL", seconds);
     }
     long micros = Numbers.toSaturatedLong(seconds.movePointRight(SqlType.MAX_SECONDS_SCALE));
@@ -155,7 +160,11 @@ final class DateFunctions {
     WeekFields fromSunday = WeekFields.of(DayOfWeek.SUNDAY, 7);
     int day = date.getDayOfMonth();
     return switch (specifier) {
-      case "D" -> day + (day / 10 == 1 || day % 10 > 3 ? "th" : List.of("th", "st", "nd", "rd").get(day % 10));
+      case "D" ->
+          day
+              + (day / 10 == 1 || day % 10 > 3
+                  ? "th"
+                  : List.of("th", "st", "nd", "rd").get(day % 10));
       case "w" -> Integer.toString(date.getDayOfWeek().getValue() % 7);
       case "U" -> formatDigits(date.get(fromSunday.weekOfYear()), 2);
       case "u" -> formatDigits(date.get(WeekFields.ISO.weekOfYear()), 2);

@@ -120,7 +120,10 @@ final class FunctionBinder {
 
   private Call bindNullIf(Arguments arguments) {
     BoundExpression value = comparisons.countRepetition(arguments.get(0));
-    if (value.isConstant() && value.type().getFamily().isStringOrBytes() && arguments.get(1) instanceof ColumnSlot column && column.type().kind() == TypeKind.BIGINT) {
+    if (value.isConstant()
+        && value.type().getFamily().isStringOrBytes()
+        && arguments.get(1) instanceof ColumnSlot column
+        && column.type().kind() == TypeKind.BIGINT) {
       // MySQL can return the constant converted to the type of the column.
       throw SqlError.unsupported("NULLIF of a constant string and a BIGINT column; add a CAST");
     }

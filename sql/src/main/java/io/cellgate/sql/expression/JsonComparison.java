@@ -18,7 +18,13 @@ import java.util.stream.Stream;
 /** Compares JSON values with each other, and with strings and numbers as JSON scalars. */
 final class JsonComparison {
   private static final List<JsonNodeType> TYPE_ORDER =
-      List.of(JsonNodeType.NULL, JsonNodeType.NUMBER, JsonNodeType.STRING, JsonNodeType.OBJECT, JsonNodeType.ARRAY, JsonNodeType.BOOLEAN);
+      List.of(
+          JsonNodeType.NULL,
+          JsonNodeType.NUMBER,
+          JsonNodeType.STRING,
+          JsonNodeType.OBJECT,
+          JsonNodeType.ARRAY,
+          JsonNodeType.BOOLEAN);
 
   private JsonComparison() {}
 
@@ -46,7 +52,8 @@ final class JsonComparison {
 
   static Object compare(Call call, Object[] values) {
     return (long)
-        compareNodes(toNode(call.getOperandType(0), values[0]), toNode(call.getOperandType(1), values[1]));
+        compareNodes(
+            toNode(call.getOperandType(0), values[0]), toNode(call.getOperandType(1), values[1]));
   }
 
   /** A parameter is a scalar, not a document. */
@@ -75,7 +82,8 @@ final class JsonComparison {
     return integer.type().kind() == TypeKind.BIT
         || switch (integer) {
           case ColumnSlot _, ParameterSlot _ -> false;
-          case Constant constant -> constant.value() instanceof Long value && (value == 0 || value == 1);
+          case Constant constant ->
+              constant.value() instanceof Long value && (value == 0 || value == 1);
           case Call call -> call.operator() != Operator.NEGATE;
         };
   }
@@ -93,13 +101,20 @@ final class JsonComparison {
     }
     return switch (left.getNodeType()) {
       case NUMBER -> left.decimalValue().compareTo(right.decimalValue());
-      case STRING -> Arrays.compareUnsigned(left.textValue().getBytes(UTF_8), right.textValue().getBytes(UTF_8));
+      case STRING ->
+          Arrays.compareUnsigned(
+              left.textValue().getBytes(UTF_8), right.textValue().getBytes(UTF_8));
       case BOOLEAN -> Boolean.compare(left.booleanValue(), right.booleanValue());
-      case ARRAY -> Arrays.compare(left.valueStream().toArray(JsonNode[]::new), right.valueStream().toArray(JsonNode[]::new), JsonComparison::compareNodes);
+      case ARRAY ->
+          Arrays.compare(
+              left.valueStream().toArray(JsonNode[]::new),
+              right.valueStream().toArray(JsonNode[]::new),
+              JsonComparison::compareNodes);
       case OBJECT ->
           left.size() != right.size()
               ? left.size() - right.size()
-              : Arrays.compare(flattenMembers(left), flattenMembers(right), JsonComparison::compareNodes);
+              : Arrays.compare(
+                  flattenMembers(left), flattenMembers(right), JsonComparison::compareNodes);
       default -> 0;
     };
   }

@@ -12,9 +12,12 @@ public final class ParameterHistory {
   private @Nullable Replacement replacement;
 
   /** {@code derived} is the statement's signature in the current catalog. */
-  public ParameterSignature.Binding bindValues(ParameterSignature derived, @Nullable Object[] parameters) {
+  public ParameterSignature.Binding bindValues(
+      ParameterSignature derived, @Nullable Object[] parameters) {
     ParameterSignature current =
-        replacement != null && replacement.derived().hasTypesOf(derived) ? replacement.current() : derived;
+        replacement != null && replacement.derived().hasTypesOf(derived)
+            ? replacement.current()
+            : derived;
     ParameterSignature.Binding binding = current.bindValues(parameters);
     if (!binding.usesDerivedTypes()) {
       replacement = new Replacement(derived, derived.withTypesOf(binding));

@@ -1,9 +1,9 @@
 package io.cellgate.sql.expression;
 
-import io.cellgate.sql.type.TypeFamily;
 import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.ast.Expression.Parameter;
 import io.cellgate.sql.type.SqlType;
+import io.cellgate.sql.type.TypeFamily;
 import io.cellgate.sql.type.TypeKind;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -111,7 +111,10 @@ public final class ParameterInference {
     List<Expression> arguments = call.arguments();
     if (call.name().equals("FIELD")) {
       // FIELD compares by its first argument's collation, and a parameter has the connection's.
-      shareType(arguments, getType.andThen(type -> type.getFamily() == TypeFamily.STRING ? SqlType.STRING : type), false);
+      shareType(
+          arguments,
+          getType.andThen(type -> type.getFamily() == TypeFamily.STRING ? SqlType.STRING : type),
+          false);
     }
     for (int index = 0; index < arguments.size(); index++) {
       Expression argument = arguments.get(index);
@@ -133,7 +136,8 @@ public final class ParameterInference {
     if (node instanceof Parameter(int index) && modes[index] == ParameterSignature.Mode.DERIVED) {
       modes[index] = mode;
     }
-    (node instanceof Expression.Call call ? call.arguments() : getTypeOperands(node)).forEach(operand -> markOperands(operand, mode));
+    (node instanceof Expression.Call call ? call.arguments() : getTypeOperands(node))
+        .forEach(operand -> markOperands(operand, mode));
   }
 
   /** Compared operands share a type, and compared rows do so for each element. */

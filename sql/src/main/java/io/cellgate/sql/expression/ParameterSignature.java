@@ -1,6 +1,7 @@
 package io.cellgate.sql.expression;
 
 import static java.util.Objects.requireNonNull;
+
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.type.Assignment;
 import io.cellgate.sql.type.Literals;
@@ -52,7 +53,8 @@ public final class ParameterSignature {
    *
    * @param expressions what each placeholder stands for in a plan that runs with {@code values}
    */
-  public record Binding(@Nullable Object[] values, List<BoundExpression> expressions, boolean usesDerivedTypes) {}
+  public record Binding(
+      @Nullable Object[] values, List<BoundExpression> expressions, boolean usesDerivedTypes) {}
 
   ParameterSignature(List<BoundExpression> slots, List<Mode> modes) {
     this.slots = slots;
@@ -79,7 +81,11 @@ public final class ParameterSignature {
       } else if (value != null && (mode != Mode.ACTUAL || isParsedBeforeAssignment(type, value))) {
         value = isText(value) ? parseText(type, value) : value;
         values[index] = value;
-        usesDerivedTypes &= mode == Mode.INHERITED || mode == Mode.ACTUAL || acceptsValue(type, value) || (mode == Mode.TIME_PART && value instanceof LocalDate);
+        usesDerivedTypes &=
+            mode == Mode.INHERITED
+                || mode == Mode.ACTUAL
+                || acceptsValue(type, value)
+                || (mode == Mode.TIME_PART && value instanceof LocalDate);
       }
     }
     // Most executions keep every slot, and then find their plan by the identity of the list.
@@ -118,11 +124,18 @@ public final class ParameterSignature {
     return new ParameterSignature(newSlots, newModes);
   }
 
-  /** Returns whether the type that YEAR() derives holds {@code value}, and refuses what MySQL misreads. */
+  /**
+   * Returns whether the type that YEAR() derives holds {@code value}, and refuses what MySQL
+   * misreads.
+   */
   private static boolean acceptsYear(Object value) {
     boolean isInteger = value instanceof Long || value instanceof BigInteger;
-    if ((isInteger || isText(value)) && !TextFormat.toText(requireNonNull(toValue(value))).matches("\\d{1,18}")) {
-      throw SqlError.unsupported("the parameter " + Assignment.quote(requireNonNull(toValue(value))) + " beside YEAR(); add a CAST");
+    if ((isInteger || isText(value))
+        && !TextFormat.toText(requireNonNull(toValue(value))).matches("\\d{1,18}")) {
+      throw SqlError.unsupported(
+          "the parameter "
+              + Assignment.quote(requireNonNull(toValue(value)))
+              + " beside YEAR(); add a CAST");
     }
     return isInteger || isText(value);
   }
@@ -130,7 +143,9 @@ public final class ParameterSignature {
   /** MySQL reads these strings before it assigns them, which changes their errors and notes. */
   private static boolean isParsedBeforeAssignment(SqlType type, Object value) {
     return value instanceof String text
-        && (type.unsigned() ? text.startsWith("-") : type.kind() == TypeKind.TIME && Temporals.hasDatePart(text));
+        && (type.unsigned()
+            ? text.startsWith("-")
+            : type.kind() == TypeKind.TIME && Temporals.hasDatePart(text));
   }
 
   private BoundExpression bindValue(int index, Object value, boolean usesDerivedTypes) {
@@ -151,8 +166,13 @@ public final class ParameterSignature {
     }
     boolean isBytes =
         value instanceof byte[] bytes && Literals.decodeString(bytes) instanceof byte[];
-    if (mode == Mode.CHARACTERS && !isBytes && derived.getFamily() == TypeFamily.STRING && value instanceof byte[] bytes && TextFormat.toText(bytes).length() != bytes.length) {
-      throw SqlError.unsupported("a binary parameter with non-ASCII text in this function; send a string");
+    if (mode == Mode.CHARACTERS
+        && !isBytes
+        && derived.getFamily() == TypeFamily.STRING
+        && value instanceof byte[] bytes
+        && TextFormat.toText(bytes).length() != bytes.length) {
+      throw SqlError.unsupported(
+          "a binary parameter with non-ASCII text in this function; send a string");
     }
     return isBytes ? new ParameterSlot(index, SqlType.BYTES) : slots.get(index);
   }

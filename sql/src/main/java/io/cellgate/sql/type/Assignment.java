@@ -11,7 +11,6 @@ import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
-import java.time.Duration;
 import java.time.LocalDateTime;
 import java.time.temporal.Temporal;
 import java.util.Arrays;
@@ -33,7 +32,8 @@ public final class Assignment {
       Pattern.compile("\\s*+[+-]?[\\d.]++[eE][+-]?");
 
   /** MySQL stores a time for empty text, and for a number with an exponent. */
-  private static final Pattern TIME_WITHOUT_FIELDS = Pattern.compile("\\s*+([+-]?[\\d.]++[eE][+-]?\\d++\\s*+)?");
+  private static final Pattern TIME_WITHOUT_FIELDS =
+      Pattern.compile("\\s*+([+-]?[\\d.]++[eE][+-]?\\d++\\s*+)?");
 
   private Assignment() {}
 
@@ -166,7 +166,10 @@ public final class Assignment {
     boolean isFloat = type.kind() == TypeKind.FLOAT;
     double maximum = isFloat ? Float.MAX_VALUE : Double.MAX_VALUE;
     double number = Numbers.toDecimal(value).doubleValue();
-    if (number == 0 && !(value instanceof BigDecimal) && TextFormat.toText(value).strip().startsWith("-") && Numbers.startsWithNumber(TextFormat.toText(value))) {
+    if (number == 0
+        && !(value instanceof BigDecimal)
+        && TextFormat.toText(value).strip().startsWith("-")
+        && Numbers.startsWithNumber(TextFormat.toText(value))) {
       number = -0.0;
     }
     if (Math.abs(number) > maximum) {
@@ -284,7 +287,8 @@ public final class Assignment {
       return member;
     }
     if (!(value instanceof Number) && text.matches("0{1,5}")) {
-      throw SqlError.unsupported("storing the empty ENUM value, " + quote(value) + ", in column '" + columnName + "'");
+      throw SqlError.unsupported(
+          "storing the empty ENUM value, " + quote(value) + ", in column '" + columnName + "'");
     }
     double index =
         value instanceof Number || text.matches("\\d{1,5}") ? Numbers.toDouble(value) : 0;
@@ -298,7 +302,10 @@ public final class Assignment {
   private static Object convertToTemporal(SqlType type, Object value, String columnName) {
     // MySQL rounds the seconds before it drops the time.
     Object temporal = Temporals.convert(type.kind() == TypeKind.DATE ? WHOLE_SECONDS : type, value);
-    if (temporal == null && (value instanceof Number || (type.kind() == TypeKind.TIME && TIME_WITHOUT_FIELDS.matcher(TextFormat.toText(value)).matches()))) {
+    if (temporal == null
+        && (value instanceof Number
+            || (type.kind() == TypeKind.TIME
+                && TIME_WITHOUT_FIELDS.matcher(TextFormat.toText(value)).matches()))) {
       // MySQL pads a short number with zeros, and reads a long one as a date.
       throw SqlError.unsupported(
           "the value %s as a %s for column '%s'".formatted(quote(value), type.kind(), columnName));

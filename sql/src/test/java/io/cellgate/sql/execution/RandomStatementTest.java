@@ -179,7 +179,8 @@ class RandomStatementTest {
       case 3 -> generateOperand() + " " + operator + " " + column;
       case 4 -> column + " " + operator + " " + choose(columns);
       case 5 ->
-          "(%s, %s) IN (%s)".formatted(column, choose(columns), repeat(3, this::generateIntegerPair));
+          "(%s, %s) IN (%s)"
+              .formatted(column, choose(columns), repeat(3, this::generateIntegerPair));
       case 6 -> "(%s, %s) %s %s".formatted(column, choose(columns), operator, generatePair());
       default -> column + " " + operator + " " + generateOperand();
     };

@@ -26,7 +26,8 @@ class CollationTest {
   void utf8mb3ColumnRefusesSupplementaryCharacters() {
     SqlType type = SqlType.ofString(Collation.forCharacterSet("utf8"));
     assertThat(Assignment.convert(type, "中", "c")).isEqualTo("中");
-    assertThatThrownBy(() -> Assignment.convert(type, "😀", "c")).hasMessageContaining("Incorrect string value");
+    assertThatThrownBy(() -> Assignment.convert(type, "😀", "c"))
+        .hasMessageContaining("Incorrect string value");
   }
 
   @Test
