@@ -163,7 +163,7 @@ class SnapshotHolderIT {
   private List<String> findHolderIds() {
     return cluster.getStatus().replicas().stream()
         .filter(replica -> countSnapshots(replica, SnapshotKind.TRANSACTION) > 0)
-        .map(ClusterStatus.Replica::id)
+        .map(ClusterStatus.Replica::node)
         .toList();
   }
 

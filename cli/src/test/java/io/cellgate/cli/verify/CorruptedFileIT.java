@@ -78,7 +78,7 @@ class CorruptedFileIT {
               .findFirst()
               .orElseThrow();
       Path nodeDirectory = new DataDirectory(cluster.getConfig(), victim.node()).getPath();
-      Path engine = nodeDirectory.resolve("state/replicas/" + victim.id() + "/engine");
+      Path engine = cluster.getEngineDirectory(victim.id());
       Waiting.waitUntil(
           "a table file holds rows",
           Duration.ofMinutes(3),
