@@ -17,8 +17,8 @@ The peer counts are arithmetic, and `PlacementTest` asserts the second. Nothing 
 ## What went wrong
 
 - The first balancer counted primaries and their successors per node only. The totals were even, but the choices alternated in step:
-  of 24 shards, a lost site's 8 primaries went to two of the four surviving nodes, 4 each. It now counts per failover group (the successor's
-  site for a primary, the primary's node for a successor), and they go 2 to each node.
+  of 24 shards, a lost site's 8 primaries went to two of the four surviving nodes, 4 each. It now breaks ties by the count per failover group (the successor's
+  site for a primary, the primary's node for a successor), and they go 2 to each node. Ranking by that count first made the hosts uneven, and `PlacementTest` failed.
 - `verify` killed "the primaries of some shards", which on six nodes can be all nodes. It now adds a node to a fault only while every shard keeps three replicas.
   Lost disks needed no change, since one fault loses the disks of one site at most.
 
