@@ -16,6 +16,7 @@ import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.shard.IsolationLevel;
 import io.cellgate.core.shard.TransactionOptions;
+import io.cellgate.simulation.runtime.Machine;
 import io.cellgate.simulation.workload.CounterProgram.Action;
 import io.cellgate.simulation.workload.Gateway;
 import java.util.ArrayList;
@@ -189,6 +190,25 @@ final class LockingScenarioTest extends Scenario {
 
     assertThat(reader.await()).isEqualTo("0");
     assertThat(reader.run(SUM, 0, 1)).isEqualTo("1");
+  }
+
+  /** Without shard 0 the round is incomplete, so only the primary's uncertainty check is left. */
+  @Test
+  void snapshotCoversAWriteAboveItsRoutersClockAfterAnIncompleteRound() {
+    Machine router = getRouter("c").getMachine();
+    Machine unreachable = getNode(0, 0).getMachine();
+    addFault(
+        cluster
+            .getNetwork()
+            .partition((from, to) -> from.equals(unreachable) && to.equals(router)));
+    Cancellable partition = cluster.getNetwork().partition((_, to) -> to.equals(router));
+    getNode(1, 0).advanceClock(MILLISECONDS.toNanos(900));
+    increment("b", 0, 1);
+    ScriptedTransaction reader = begin("c", REPEATABLE_READ).start(SUM, 0, 1);
+    runForMillis(1);
+    partition.cancel();
+
+    assertThat(reader.await()).isEqualTo("1");
   }
 
   private ScriptedTransaction begin(String site, IsolationLevel level) {
