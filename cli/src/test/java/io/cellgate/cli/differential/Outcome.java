@@ -48,6 +48,7 @@ record Outcome(
                 && !request.isConvertedWhenPrepared()
                 && response.warningCount() > 0
                 && !hasNullOperand(request, response)
+ && !hasOnlyTwoByteValues(response)
             ? readWarningCodes(client)
             : List.of());
   }
@@ -77,6 +78,12 @@ record Outcome(
   private static boolean hasNullOperand(ClientRequest request, Response response) {
     return request.parameters().stream().anyMatch(parameter -> parameter.value() == null)
         || response.rows().stream().allMatch(row -> row.stream().skip(1).anyMatch(Objects::isNull));
+  }
+
+  /** MySQL warns about a VARBINARY that is not a number, unless it has exactly two bytes. */
+  private static boolean hasOnlyTwoByteValues(Response response) {
+    return response.rows().stream().flatMap(List::stream).anyMatch(value -> value != null && value.matches("0x\\w{4}"))
+        && response.rows().stream().flatMap(List::stream).noneMatch(value -> value != null && value.matches("0x(\\w{2}|\\w{6,})"));
   }
 
   /** How often a server evaluates an expression, and so repeats a warning, depends on its plan. */

@@ -1,5 +1,6 @@
 package io.cellgate.cli.differential;
 
+import java.util.regex.Pattern;
 import io.cellgate.cli.differential.GeneratedStatement.Kind;
 import java.util.List;
 import java.util.Random;
@@ -10,6 +11,9 @@ import java.util.stream.Stream;
 /** Generates SELECT statements whose results do not depend on the plan. */
 final class QueryGenerator {
   private static final List<Domain> DOMAINS = List.of(Domain.values());
+
+  private static final Pattern ROUNDED_TIME_COMPARISON =
+      Pattern.compile("[kc]\\d+ [<=>]+ @|@ [<=>]+ [abkc]".replace("@", Pattern.quote("CAST(TIME '23:59:59.555' AS TIME(1))")));
 
   private final Random random;
   private final List<Table> tables;
@@ -25,6 +29,8 @@ final class QueryGenerator {
         .filter(query -> !query.sql().matches(".* LEFT JOIN .* WHERE .*FIELD\\(.*\\bb\\..*"))
         // MySQL's SHA2 of these can hash another operand than the one that they return.
         .filter(query -> !query.sql().matches(".*SHA2\\((GREATEST|LEAST)\\(.*"))
+        // MySQL rounds this constant to the column's digits, and so finds 24:00:00 equal to it.
+        .filter(query -> !ROUNDED_TIME_COMPARISON.matcher(query.sql()).find())
         .findFirst()
         .orElseThrow();
   }

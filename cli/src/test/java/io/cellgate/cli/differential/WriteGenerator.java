@@ -113,9 +113,12 @@ final class WriteGenerator {
 
   /** MySQL does not read a CHAR column's digits as the index of an ENUM member. */
   private String generateMixedValue(Column column) {
+    // A BINARY value can end with a space and NUL, which MySQL groups apart from an equal string.
+    List<Column> sources =
+        table.columns().stream().filter(source -> column.domain() != Domain.STRING || !source.type().startsWith("BINARY")).toList();
     return column.domain() == Domain.JSON || column.isEnum()
         ? generateValidLiteral(column)
-        : new MixedTypeGenerator(random, table.columns()).generateOperand();
+        : new MixedTypeGenerator(random, sources).generateOperand();
   }
 
   private String generateValidLiteral(Column column) {
