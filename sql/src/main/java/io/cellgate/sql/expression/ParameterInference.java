@@ -1,5 +1,6 @@
 package io.cellgate.sql.expression;
 
+import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.ast.Expression.Parameter;
 import io.cellgate.sql.type.SqlType;
@@ -60,6 +61,12 @@ public final class ParameterInference {
         modes[index] = ParameterSignature.Mode.YEAR;
       }
     } else {
+      if (node instanceof Expression.Binary binary
+          && binary.operator() == Expression.BinaryOperator.DIVIDE
+          && type.getFamily() == TypeFamily.INTEGER) {
+        // MySQL drops the fraction of this quotient.
+        throw SqlError.unsupported("? / ? in the context of an integer; add a CAST");
+      }
       boolean isNumeric = !getDefaultType(node).equals(SqlType.STRING);
       SqlType operandType =
           isNumeric && type.getFamily().isTemporal() ? getDefaultType(node) : type;
