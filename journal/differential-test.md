@@ -122,4 +122,29 @@ so it is a defect and no rule. The generator avoids it, and says so beside each 
 
 `utf8mb4_general_ci` and `utf8mb4_unicode_ci` have MySQL's weights for all code points up to U+1FFFF. `utf8mb4_0900_ai_ci` does not: 4,241 characters
 have weights that Unicode 9 lacks, and 36 adjacent pairs of older ones are in another order. Keys and shard hashes store these weights, so a
-fix needs a second collation and a migration of tables. That is not built.
+fix needs a second collation and a migration of tables. See `collation.md`.
+
+## The last 70 differences
+
+Seeds 1000-1149 differed in 70 statements, and refused 11.6%. Comparing JSON values (2,001 refusals) and week numbers brought refusals under the
+original limit of 10%. Removing the blanket exclusions of parameters in `MIN`, `MAX`, `NULLIF`, `HOUR`, `CAST` to `TIME` and `JSON_VALID` showed more: 34, then 9.
+
+| cellgate's | Now |
+|---|---|
+| Parameters of `FIELD`, `NULLIF`, `DIV` and `TIME()`; `CAST` of a mixed `CASE`; digits of `UNIX_TIMESTAMP`; `-0e0`; a `DECIMAL` assigned to `JSON`; `TINYINT(1)` results | MySQL's result |
+| Fractions in a row `IN`; `? / ?` beside an integer (MySQL: 5 / 3 is 1); `YEAR()` beside `'1.5'`; a `DATE` branch as a number; `ENUM` `'0'`; a date's text as a `TIME` | 1235 |
+
+| MySQL's own, with the evidence | Excluded |
+|---|---|
+| `COUNT(DISTINCT LPAD(HEX(?), -2, ?))` is 1, and 0 with literals; grouped `SUM(?)` and `MAX(?)` are NULL | Parameters in such aggregates without columns |
+| `LEFT JOIN b WHERE a.id > FIELD(b.v, 'x')` drops the unmatched rows, whose `FIELD` it selects as 0 | That filter |
+| `SHA2(GREATEST('a' in a column, 'Straße'), 256)` is the hash of `'a'` | `SHA2` of `GREATEST` or `LEAST` |
+| `CAST(? AS TIME)` of `'100:00:00'` or `'10:11:12'` is 0, unlike the literal; likewise `HOUR(?)` | That parameter |
+| `JSON_VALID(?)` of `'abc'` is error 3141; the manual says 0 | That parameter |
+| A `TIME` column of 24:00:00 is not above `CAST(TIME '23:59:59.555' AS TIME(1))` | That comparison |
+| `''` and `' \0'` are equal in `utf8mb4_unicode_ci`, but `DISTINCT` keeps both | Assigning a `BINARY` column to text |
+| `7 <> varbinary` warns for `'a'` and `'abc'`, not for `'ab'` | Warnings, if all values have two bytes |
+
+Not defects: warnings of an operand after a NULL one, warnings at `PREPARE`, unsigned overflow in rows that a plan may skip, and the last digits of sums.
+
+Wrong guess: that `TIMEDIFF(?, ?)` derives `DATETIME`. MySQL gives -1 second for `'10:11:12'` and `'10:11:13'`, so it does not read them as dates.

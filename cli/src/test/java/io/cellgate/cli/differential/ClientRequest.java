@@ -26,7 +26,7 @@ record ClientRequest(String sql, boolean prepared, List<WireParameter> parameter
               + "|(?<![\\w.])(?<number>-?\\d+(?:\\.\\d+)?(?:e\\d+)?)\\b");
 
   private static final Pattern CONSTANT_AGGREGATE_START =
-      Pattern.compile("(?<=SUM)\\(|\\(DISTINCT ");
+      Pattern.compile("(?<=SUM|MIN|MAX)\\(|\\(DISTINCT ");
 
   static ClientRequest ofText(String sql) {
     return new ClientRequest(sql, false, List.of());
@@ -89,7 +89,8 @@ record ClientRequest(String sql, boolean prepared, List<WireParameter> parameter
   }
 
   /**
-   * For a parameter without columns, MySQL's COUNT(DISTINCT) counts NULL and its SUM can be NULL.
+   * For a parameter without columns, MySQL's COUNT(DISTINCT) counts NULL and its SUM, MIN and MAX
+   * can be NULL.
    */
   private static boolean isInConstantAggregate(String sql, int offset) {
     int start =

@@ -48,7 +48,7 @@ record Outcome(
                 && !request.isConvertedWhenPrepared()
                 && response.warningCount() > 0
                 && !hasNullOperand(request, response)
- && !hasOnlyTwoByteValues(response)
+                && !hasOnlyTwoByteValues(response)
             ? readWarningCodes(client)
             : List.of());
   }
@@ -82,8 +82,12 @@ record Outcome(
 
   /** MySQL warns about a VARBINARY that is not a number, unless it has exactly two bytes. */
   private static boolean hasOnlyTwoByteValues(Response response) {
-    return response.rows().stream().flatMap(List::stream).anyMatch(value -> value != null && value.matches("0x\\w{4}"))
-        && response.rows().stream().flatMap(List::stream).noneMatch(value -> value != null && value.matches("0x(\\w{2}|\\w{6,})"));
+    return response.rows().stream()
+            .flatMap(List::stream)
+            .anyMatch(value -> value != null && value.matches("0x\\w{4}"))
+        && response.rows().stream()
+            .flatMap(List::stream)
+            .noneMatch(value -> value != null && value.matches("0x(\\w{2}|\\w{6,})"));
   }
 
   /** How often a server evaluates an expression, and so repeats a warning, depends on its plan. */

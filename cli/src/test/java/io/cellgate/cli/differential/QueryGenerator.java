@@ -1,10 +1,10 @@
 package io.cellgate.cli.differential;
 
-import java.util.regex.Pattern;
 import io.cellgate.cli.differential.GeneratedStatement.Kind;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -13,7 +13,9 @@ final class QueryGenerator {
   private static final List<Domain> DOMAINS = List.of(Domain.values());
 
   private static final Pattern ROUNDED_TIME_COMPARISON =
-      Pattern.compile("[kc]\\d+ [<=>]+ @|@ [<=>]+ [abkc]".replace("@", Pattern.quote("CAST(TIME '23:59:59.555' AS TIME(1))")));
+      Pattern.compile(
+          "[kc]\\d+ [<=>]+ @|@ [<=>]+ [abkc]"
+              .replace("@", Pattern.quote("CAST(TIME '23:59:59.555' AS TIME(1))")));
 
   private final Random random;
   private final List<Table> tables;

@@ -115,7 +115,10 @@ final class WriteGenerator {
   private String generateMixedValue(Column column) {
     // A BINARY value can end with a space and NUL, which MySQL groups apart from an equal string.
     List<Column> sources =
-        table.columns().stream().filter(source -> column.domain() != Domain.STRING || !source.type().startsWith("BINARY")).toList();
+        table.columns().stream()
+            .filter(
+                source -> column.domain() != Domain.STRING || !source.type().startsWith("BINARY"))
+            .toList();
     return column.domain() == Domain.JSON || column.isEnum()
         ? generateValidLiteral(column)
         : new MixedTypeGenerator(random, sources).generateOperand();

@@ -261,7 +261,9 @@ final class ComparisonBinder {
       if (family != otherFamily && !otherFamily.isStringOrBytes()) {
         throw SqlError.unsupported("comparing " + type.kind() + " with " + other.type().kind());
       }
-      return operand;
+      return Coercions.isMalformedParameter(operand)
+          ? new Call(Operator.COMPARISON_CONVERT, type, operand.getOperands())
+          : operand;
     }
     if (otherFamily.isTemporal()) {
       SqlType precise =
