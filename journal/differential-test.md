@@ -148,3 +148,6 @@ original limit of 10%. Removing the blanket exclusions of parameters in `MIN`, `
 Not defects: warnings of an operand after a NULL one, warnings at `PREPARE`, unsigned overflow in rows that a plan may skip, and the last digits of sums.
 
 Wrong guess: that `TIMEDIFF(?, ?)` derives `DATETIME`. MySQL gives -1 second for `'10:11:12'` and `'10:11:13'`, so it does not read them as dates.
+
+Seeds 1000-1149 then differed in one warning (the two-byte `VARBINARY`), and the fresh seeds 1150-1199 in 9 of 25,000 statements: a binary parameter compared with
+JSON (2, now 1235), `NULLIF('12:30', time_column)` (MySQL returns 856845975552; now 1235), `CONCAT_WS` overwriting a date literal (excluded), one warning and four types.

@@ -41,8 +41,9 @@ final class MixedTypeGenerator {
                   keepsDomain
                       ? expressions.expandPlaceholder(match.group(1), 0)
                       : generateOperand();
-              // MySQL's COALESCE overwrites the text of a date literal with that of other operands.
-              if (template.matches(".*(COALESCE|IFNULL|NULLIF).*")) {
+              // MySQL's COALESCE and CONCAT_WS overwrite the text of a date literal with that of
+              // other operands.
+              if (template.matches(".*(COALESCE|IFNULL|NULLIF|CONCAT_WS).*")) {
                 operand = operand.replaceFirst("^(DATE|TIMESTAMP|TIME) ", "");
               }
               if (!keepsDomain) {

@@ -123,9 +123,10 @@ final class FunctionBinder {
     if (value.isConstant()
         && value.type().getFamily().isStringOrBytes()
         && arguments.get(1) instanceof ColumnSlot column
-        && column.type().kind() == TypeKind.BIGINT) {
+        && (column.type().kind() == TypeKind.BIGINT || column.type().kind() == TypeKind.TIME)) {
       // MySQL can return the constant converted to the type of the column.
-      throw SqlError.unsupported("NULLIF of a constant string and a BIGINT column; add a CAST");
+      throw SqlError.unsupported(
+          "NULLIF of a constant string and a BIGINT or TIME column; add a CAST");
     }
     // MySQL makes a date or time a string here.
     boolean isText = value.type().getFamily().isTemporal() || value.type().equals(SqlType.YEAR);

@@ -165,7 +165,8 @@ public final class ParameterSignature {
       return Call.of(Operator.CONVERT, derived, new ParameterSlot(index, getActualType(value)));
     }
     boolean isBytes =
-        value instanceof byte[] bytes && Literals.decodeString(bytes) instanceof byte[];
+        value instanceof byte[] bytes
+            && (derived.kind() == TypeKind.JSON || Literals.decodeString(bytes) instanceof byte[]);
     if (mode == Mode.CHARACTERS
         && !isBytes
         && derived.getFamily() == TypeFamily.STRING
