@@ -47,7 +47,7 @@ links, an import stays a switch of directories, a corrupted table costs one repl
 replica keep their format. The price is about 240 MiB and 1,700 descriptors at 213 replicas.
 
 `EngineResources` holds what is shared: the block cache, the checkpoints' cache, up to four flush and four compaction threads, and
-one disposal thread. A write buffer is the cache's size divided by the number of engines, between 1 and 64 MiB. An import uses
+one disposal thread. A write buffer is half of the cache's size divided by the number of engines, between 1 and 64 MiB; the runs above had 1.2 MiB at 213 engines. An import uses
 16 MiB until it is complete, or a shard of a gigabyte would arrive as a thousand files. Tables may use half of the process's
 descriptor limit, in equal shares.
 

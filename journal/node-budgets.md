@@ -36,5 +36,16 @@ All replicas share two queues with slices of 0.5 ms. That alone does not bound a
 rows in one task. Smaller pages would each cost a round trip, 31 s for 100,000 rows at 128 rows and 40 ms. `SplitPage` computes the same
 page in 32 parts and merges them. At any conflict it starts again in one piece, so no outcome changes.
 
+Latencies on the shared machine were too noisy to show 2 ms, so a patched build logged each pass of the loop that used more than 2 ms
+of CPU. One run each of `bench --scenario shard-update` on 4 shards, over 30 s with four or five UPDATEs of 100,000 rows:
+
+| | Long passes on the primary's node | Their sum | Longest | Sum on a follower's node |
+|---|---|---|---|---|
+| Whole pages | 166 | 1,909 ms | 40 ms | 72 to 153 ms |
+| Split pages | 89 | 471 ms | 43 ms | 139 to 225 ms |
+
+The first row was meant to be the result: the decoder's wrappers hid the program's type, so no page was split, and every test passed.
+At 1.6% of the time, long passes can still reach the p99 of the primary's node.
+
 Still in one piece: encoding a large commit on the primary, decoding it on each replica, a page of an INSERT, a page of an UPDATE that
 meets a conflict, and the growth of the row cache's index.

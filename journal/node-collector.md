@@ -32,7 +32,17 @@ Shenandoah without generations, for any node with more than one replica.
 - ZGC has the shortest pauses. But it cannot use the startup cache, which is built with compressed pointers: `cellgate --version` loaded
   no class from it, against 7,467 with Shenandoah. It also took the most memory. It is the fallback on builds without Shenandoah.
 - Generations gain little while the live heap is mostly young versions and large cache arrays, and that mode is new in JDK 25.
-- The heap limit is 2 GiB, because the memory budgets follow it. The 10 s interval keeps the resident size well below that.
+- The heap limit is 2 GiB, because the memory budgets follow it. A cycle starts when half of it is used, or after 30 s.
+  With the 10 s interval of the table, six nodes of 853 replicas spent 0.18 cores on cycles with no client.
+
+With the final flags, at load averages of 100 to 175 and 5,000 reads/s, in one run each:
+
+| Shards | `cluster up` | All nine processes, idle | Under load | Collector's cores in the first idle 30 s |
+|---|---|---|---|---|
+| 256 | 26 s, and 10 to 14 s at a load average of 65 to 150 | 3.4 GiB | 6.1 GiB | 0.13 |
+| 1,024 | 32 s | 7.3 GiB | 11.5 GiB, while loading | 0.17 |
+
+An earlier cluster of 1,024 shards lost half of its primaries at a load average of 240, where each event loop got a fifth of a core.
 
 Not measured: what the barriers cost the event loop.
 

@@ -202,7 +202,8 @@ public final class Warnings {
     }
   }
 
-  private void writeTrailer(ByteWriter output) {
+  /** Ends a page with these warnings, as {@link #addFromPage} reads them. */
+  public void writeTrailer(ByteWriter output) {
     if (count > 0) {
       int start = output.getSize();
       output.writeBoolean(strictError != null);

@@ -78,6 +78,12 @@ class PagedStatementIT {
       String update = "UPDATE orders SET total = total + %d WHERE buyer_id = -1 ";
       assertThat(statement.executeUpdate(update.formatted(1) + "ORDER BY id LIMIT 700"))
           .isEqualTo(700);
+      statement.execute(
+          "CREATE TABLE prices (shop INT, id INT, price DECIMAL(5, 1), PRIMARY KEY (shop, id))");
+      statement.execute("INSERT INTO prices VALUES " + values.replaceAll(", 0(, \\d+\\))", "$1"));
+      // Each row is rounded, with a note.
+      statement.execute("UPDATE prices SET price = price + 0.25 WHERE shop = -1");
+      assertThat(queryRows(connection, "SELECT @@warning_count")).containsExactly("1000");
       statement.execute("BEGIN");
       assertThat(statement.executeUpdate(update.formatted(1))).isEqualTo(1000);
       // The sum first overflows in the 900th row, after several parts of the page have written.

@@ -4,11 +4,9 @@ import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.LockMode;
 import io.cellgate.core.shard.Locking;
-import io.cellgate.core.shard.Page;
+import io.cellgate.core.shard.ShardProgram;
 import io.cellgate.core.shard.ShardView;
-import io.cellgate.core.shard.SplittableProgram;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,8 +14,7 @@ import org.jspecify.annotations.Nullable;
  * {@link ScanArguments} and outputs a {@link WriteResult}. The update must not move a row to a key
  * that the scan has yet to visit.
  */
-public record ModifyProgram(TableScan scan, @Nullable RowUpdate update)
-    implements SplittableProgram {
+public record ModifyProgram(TableScan scan, @Nullable RowUpdate update) implements ShardProgram {
   @Override
   public byte @Nullable [] execute(
       ShardView view, byte[] arguments, byte @Nullable [] continuation, ByteWriter output) {
@@ -31,28 +28,6 @@ public record ModifyProgram(TableScan scan, @Nullable RowUpdate update)
                 List.of(scan.withLocking(getLocking())), false, view, scanArguments, budget, page)
             .scanPage(continuation);
     return next == null && page.defersCommit() ? WriteResult.COMMIT_DEFERRED : next;
-  }
-
-  @Override
-  public byte[] getPartArguments(byte[] arguments, int partCount) {
-    return ScanArguments.divideKeyLimit(arguments, partCount);
-  }
-
-  @Override
-  public Page mergePages(Page first, Page second) {
-    WriteResult earlier = WriteResult.readFrom(new ByteReader(first.output()));
-    WriteResult later = WriteResult.readFrom(new ByteReader(second.output()));
-    List<Long> ids =
-        Stream.concat(earlier.unclaimedIds().stream(), later.unclaimedIds().stream()).toList();
-    ByteWriter output = new ByteWriter();
-    new WriteResult(
-            earlier.changedRows() + later.changedRows(),
-            earlier.matchedRows() + later.matchedRows(),
-            ids)
-        .writeTo(output);
-    boolean defersCommit = second.continuation() == null && !ids.isEmpty();
-    return new Page(
-        output.toByteArray(), defersCommit ? WriteResult.COMMIT_DEFERRED : second.continuation());
   }
 
   /** As in InnoDB, only an UPDATE that scans the table has semi-consistent reads. */

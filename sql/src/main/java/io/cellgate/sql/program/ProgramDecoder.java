@@ -38,7 +38,7 @@ public final class ProgramDecoder implements ShardProgram.Decoder {
       case EXPORT ->
           ValueBudget.limitProgram(ValueBudget.limitProgram(ExportProgram.readFrom(reader)));
       case UNLOCK -> new UnlockProgram();
-      case MODIFY -> addScopes(ModifyProgram.readFrom(reader), true);
+      case MODIFY -> new SplittableModify(ModifyProgram.readFrom(reader));
     };
   }
 
