@@ -77,3 +77,55 @@ acted on those rows when its commit fails, and the promise says "every reader". 
 
 **Clients stay with a cut-off router.** They move on only when it stops answering, because a cut-off router is the one that
 could answer with stale data. Its refusals are reported as excused.
+
+## A second check, of shared nodes and the shared log
+
+The list below was made from the requirements and the manual, before reading the system's code or `verify`. Its recorder and
+checker share no code with the project, and are not part of it.
+
+| Promise | Observable form |
+|---|---|
+| 1. Saved writes survive | Acknowledged list elements, 100 kB rows and columns are in the final state; a cut-off site acknowledges nothing |
+| 2. All or nothing | No final state and no read has a part of a transaction |
+| 3. One cut, tokens, the three isolation levels | No cycle among snapshot, commit and token vertices; a `SERIALIZABLE` transaction is one vertex. No list is shorter than its token's source or its connection saw it, also across a reset |
+| 4. The staleness bound | 5 s or 700 ms, from the acknowledgement to the sending of the statement |
+| 5. One primary; writes within 30 s | Every read is a prefix of the final list. The gap between two writes of 300 rows each, which bounds each shard's outage |
+| Definite errors; class 40 | No effect after an error, rollback, savepoint, reset or disconnect. After class 40 the transaction is over, and a `COMMIT` does nothing. Only documented codes |
+| Locks | Read-modify-write loses nothing; a range guarded by a locking count has at most 3 rows; a `SKIP LOCKED` job runs once |
+| A read sees its router's writes | A miss is excused only during an injected fault, and only if the router counted it or its counter was lost |
+| Strong, primary and snapshot reads; exports | They miss no write that was acknowledged before they began. An export is one read of every list |
+| Tokens cover the catalog | After `ADD COLUMN`, `DROP TABLE` and `TRUNCATE`, on every router, also with `LIMIT 0` and impossible conditions |
+| Indexes agree with tables | Each index and its table at one cut, beside builds that succeed and fail; no duplicate in a readable unique index |
+| Ids are never reused | Neither generated nor explicit values, after their rows were deleted |
+| Resets and accounts | A reset drops variables and the transaction. `REVOKE`, a new password and `DROP USER` with a reused name act within 2 s, or 5 s during a fault |
+
+**Method.** About 20 PyMySQL threads in each site share a pool that resets a quarter of its connections. Seven more run DDL and
+account changes on random routers, and exports. Every statement is recorded with its result and times. The faults are kills and
+pauses of nodes, routers and sites, partitions, lag, 33 s site losses, two old or empty disks (also during a partition, and with a second
+kill during the rebuild), and a kill of every process that also removes the rollback-detection records. Unsynced writes were never dropped.
+
+**The checker fires.** Each of its 21 verdicts was triggered by an altered record. On 711bf83 it reports open transactions after class 40, missed
+router writes, outdated definitions under a token, broken guards, reused ids, rights of a dropped account, and primary reads that ignore `READ COMMITTED`.
+
+| Commit | Shards, nodes | Seconds | Faults | Statements | Highest load average, 32 cores | Longest write gap in a 33 s site fault | Result |
+|---|---|---|---|---|---|---|---|
+| 83766f2 | 4, 20 | 100 | 3 | 135,670 | 81 | 1.1 s | Finding 1 |
+| 57203f8 | 24, 6 | 220 | 12 | 230,731 | 105 | 2.4 s | Held |
+| 821b8bf | 32, 6 | 280 | 12 | 312,426 | 149 | 2.4 s | Finding 2 |
+| 90586f6 | 16, 6 | 240 | 9 | 180,285 | 255 | 9.7 s | Finding 3 |
+| 90586f6 | 4, 20 | 150 | 7 | 105,108 | 255 | none run | Held |
+| b6bf338 | 24, 6 | 240 | 15 | 302,785 | 85 | none run | Held |
+| 2567ac6 | 24, 6 | 340 | 22 | 483,360 | 46 | 2.5 s | Held |
+
+Commits from 821b8bf on have the shared log. The five promises held in every run. The stalest read missed a write by 4.7 s. In the last run's
+site faults, the surviving sites refused 6 of 8,517 reads. Writes resumed 8 to 20 s after a kill of every process.
+
+1. **The manual contradicted itself.** sessions.md promised one cut for every read-only transaction. With `read_mode = 'primary'` at
+   `READ COMMITTED` each statement takes a snapshot, as consistency.md says and as MySQL does. The page was corrected, and the
+   checker now requires each such statement to be current.
+2. **A paused router failed a long snapshot with 9006**, although both holders were running. It had lost its connections, and tried each
+   holder once. A read now retries unreachable holders for 3 s (b6bf338). Afterwards, all six snapshots that spanned such a pause outlived it.
+   A statement whose holders are really down now fails 3 s later.
+3. **Two default reads missed their router's write with no injected fault**, by 56 and 192 ms, at a load average near 250. The router counted
+   them in `router_reads_behind_own_writes`, so it had seen a shard stall and applied the documented exception. CPU starvation is the likely cause of the stall, since
+   writes took 3 s then, but the record does not prove it. Nothing was changed, and the checker still reports this case.
