@@ -129,3 +129,5 @@ site faults, the surviving sites refused 6 of 8,517 reads. Writes resumed 8 to 2
 3. **Two default reads missed their router's write with no injected fault**, by 56 and 192 ms, at a load average near 250. The router counted
    them in `router_reads_behind_own_writes`, so it had seen a shard stall and applied the documented exception. CPU starvation is the likely cause of the stall, since
    writes took 3 s then, but the record does not prove it. Nothing was changed, and the checker still reports this case.
+4. **Open: three of the last run's twenty errors 9006 came while only two nodes of one site were down**, although a snapshot's holders should be in two
+   sites. The second holder is best effort and is not replaced, which would explain them, but that was not confirmed.
