@@ -3,7 +3,7 @@
 ## Problem
 
 A replica transaction must see every cross-shard transaction wholly or not at all, over 256 logs that are replicated
-independently. The brief suggests finding "a cut of positions on all shards" in which that holds.
+independently. The requirements suggest finding "a cut of positions on all shards" in which that holds.
 
 ## Options
 
@@ -16,14 +16,14 @@ decision, replicas 0 to 50 ms behind, 20 s of history, five seeds. The figure is
 
 | Shards | Cross-shard transactions/s | Median | Worst |
 |---|---|---|---|
-| 256 | 750 (the brief's rate) | 65 ms | 91 ms |
+| 256 | 750 (the required rate) | 65 ms | 91 ms |
 | 256 | 2,000 | 211 ms | 476 ms |
 | 256 | 7,500 | whole history | whole history |
 | 8 | 200 | 52 ms | 94 ms |
 | 8 | 750 | 784 ms | 1,230 ms |
 | 8 | 2,000 | whole history | whole history |
 
-It works at the brief's rate and collapses at ten times that: no consistent vector exists at all, because some
+It works at the required rate and collapses at ten times that: no consistent vector exists at all, because some
 transaction is always half written. A token would also need 256 entries.
 
 **One scalar from a timestamp service.** Consistent, but the service is one more thing that must survive a site loss,
