@@ -41,6 +41,7 @@ class CorruptedFileIT {
       NodeDisks disks = new NodeDisks(cluster.getConfig());
       List<String> rows = insertRows(cluster);
       Waiting.waitUntil("the replica serves the rows", () -> readFromReplica(cluster, rows));
+      appendLaterFrame(cluster, rows);
 
       cluster.kill(ID);
       NodeDisks.corruptFile(disks.listLogSegments(getNode(cluster).id()).getFirst(), 0.3);
@@ -132,12 +133,30 @@ class CorruptedFileIT {
     try (Connection connection = cluster.connect("a")) {
       Statements.execute(connection, "CREATE TABLE documents (id INT PRIMARY KEY, body TEXT)");
       Statements.execute(connection, "INSERT INTO documents VALUES " + String.join(",", rows));
-      // A corrupted last frame would be dropped as a torn write, so the rows must not be in it.
-      for (int i = 0; i < 3; i++) {
-        Statements.execute(connection, "REPLACE INTO documents VALUES " + rows.get(i));
-      }
     }
     return rows;
+  }
+
+  /**
+   * Writes until a durable frame follows the one with {@code rows}, which the replica already
+   * serves. A corrupted last frame would be dropped as a torn write, without a rebuild.
+   */
+  private static void appendLaterFrame(TestCluster cluster, List<String> rows) throws SQLException {
+    // A replica serves entries before it syncs them, so the rows may be in the frame after the one
+    // that is being written. The third frame from now is later than both.
+    long minSyncCount = getSyncCount(cluster) + 3;
+    try (Connection connection = cluster.connect("a")) {
+      Waiting.waitUntil(
+          "the replica syncs a frame after the rows",
+          () -> {
+            Statements.execute(connection, "REPLACE INTO documents VALUES " + rows.getFirst());
+            return getSyncCount(cluster) >= minSyncCount;
+          });
+    }
+  }
+
+  private static long getSyncCount(TestCluster cluster) {
+    return getNode(cluster).process().counters().get("replication_log_syncs_total");
   }
 
   private static void assertRebuilt(TestCluster cluster, List<String> rows) throws SQLException {
