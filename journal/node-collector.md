@@ -51,3 +51,16 @@ The flags depend on the replica count, which only the topology file knows. The c
 
 `OldGenerationLimit` stays. Routers and nodes with one replica still use collectors that fill their old generation before they collect
 it, and it does nothing under the concurrent ones.
+
+## The decision was reversed
+
+The pauses above were measured on an overloaded machine, and were the wrong guide. With the mix at 100,000 reads/s on 256 shards and a
+quiet machine, one run each, G1 and then Shenandoah:
+
+| Collector | Reads per CPU second | Point read p99 | Memory | Other |
+|---|---|---|---|---|
+| G1 with a pause goal of 5 ms | 7,760 | 30 ms | 6.4 GiB | |
+| Shenandoah | 7,299 | 926 ms | 11.9 GiB | 91 transactions failed as a primary moved, with no fault |
+
+[Other runs](shared-nodes.md#measurements) agree, so nodes use G1. Why Shenandoah stalls was not examined. Its flags were
+`-XX:+UseShenandoahGC -Xms256m -XX:ConcGCThreads=2 -XX:ShenandoahGuaranteedGCInterval=30000 -XX:ShenandoahMinFreeThreshold=50`.
