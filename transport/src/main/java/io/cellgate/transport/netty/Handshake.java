@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class Handshake {
   static final int MAX_FRAME_BYTES = 1024;
 
-  private static final int PROTOCOL_VERSION = 2;
+  private static final int PROTOCOL_VERSION = 3;
   private static final int NONCE_BYTES = 16;
   private static final String MAC_ALGORITHM = "HmacSHA256";
   private static final SecureRandom RANDOM = new SecureRandom();
