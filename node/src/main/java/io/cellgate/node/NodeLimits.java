@@ -31,7 +31,15 @@ public record NodeLimits(
     long outcomeRetentionNanos,
     long inDoubtTimeoutNanos,
     long flushIntervalNanos,
-    int cutChunkBytes) {
+    int cutChunkBytes,
+    KeyLists keyLists) {
+  /**
+   * The longest lists of key hashes that a router gets. Beyond one, it must assume that any key of
+   * the shard is affected.
+   */
+  public record KeyLists(int maxChanges, int maxInDoubtKeys, int maxTransactionKeys) {
+    public static final KeyLists DEFAULT = new KeyLists(8192, 256, 256);
+  }
 
   /** Returns the limit on the open transactions of all primaries of the node. */
   long getOpenTransactionBytes() {
@@ -51,6 +59,7 @@ public record NodeLimits(
         SECONDS.toNanos(20),
         MILLISECONDS.toNanos(700),
         SECONDS.toNanos(60),
-        1 << 20);
+        1 << 20,
+        KeyLists.DEFAULT);
   }
 }

@@ -65,8 +65,8 @@ public final class SeedRun {
     int[] shardCounts =
         chosenNodesPerSite == ONE_REPLICA_PER_NODE ? SHARD_COUNTS : SHARD_COUNTS_ON_SHARED_NODES;
     ClusterConfig config =
-        ClusterConfig.draw(
-            random, chooseValue(shardCount, shardCounts, random), chosenNodesPerSite);
+        ClusterConfig.draw(random, chooseValue(shardCount, shardCounts, random), chosenNodesPerSite)
+            .withDrawnKeyLists(new SplittableRandom(Long.reverseBytes(seed)));
     scheduler.trace(config.toString());
     simulation = new Simulation(config, scheduler, random.split());
     sessionsPerSecond = (10 << random.nextInt(4)) * Math.max(1, config.shardCount() / 32);

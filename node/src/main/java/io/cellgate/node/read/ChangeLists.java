@@ -1,6 +1,7 @@
 package io.cellgate.node.read;
 
 import io.cellgate.core.codec.ByteKey;
+import io.cellgate.node.NodeLimits;
 import io.cellgate.node.state.ShardState;
 import io.cellgate.storage.Version;
 import io.cellgate.storage.Write;
@@ -11,9 +12,6 @@ import java.util.List;
 
 /** Lists a shard's recent changes for the routers' caches. */
 final class ChangeLists {
-  private static final int MAX_LISTED_CHANGES = 8192;
-  private static final int MAX_LISTED_IN_DOUBT_KEYS = 256;
-
   private ChangeLists() {}
 
   /**
@@ -22,22 +20,26 @@ final class ChangeLists {
    * changes even if they commit at or below this list's end.
    */
   static Reply.Changes listChanges(
-      ShardState state, long knownPosition, long freshnessFloor, long recoveryEpoch) {
+      ShardState state,
+      NodeLimits.KeyLists limits,
+      long knownPosition,
+      long freshnessFloor,
+      long recoveryEpoch) {
     long end = state.getClosedPosition();
     List<KeyChange> inDoubt = new ArrayList<>();
     for (ShardState.Prepared prepared : state.getPrepared()) {
       long position = prepared.intent().getPosition();
       List<Write> writes = prepared.command().writeSet().writes();
-      if (inDoubt.size() + writes.size() > MAX_LISTED_IN_DOUBT_KEYS) {
+      if (inDoubt.size() + writes.size() > limits.maxInDoubtKeys()) {
         end = position - 1;
         break;
       }
       writes.forEach(write -> inDoubt.add(createChange(write, position)));
     }
     List<Version> versions =
-        state.getVersions().findVersionsAbove(knownPosition, MAX_LISTED_CHANGES);
+        state.getVersions().findVersionsAbove(knownPosition, limits.maxChanges());
     if (versions == null) {
-      return new Reply.Changes(end, end, freshnessFloor, recoveryEpoch, List.of(), inDoubt);
+      return new Reply.Changes(false, end, freshnessFloor, recoveryEpoch, List.of(), inDoubt);
     }
     List<KeyChange> changes = new ArrayList<>(versions.size());
     for (Version version : versions) {
@@ -45,7 +47,7 @@ final class ChangeLists {
         changes.add(createChange(version.write(), version.commitPosition()));
       }
     }
-    return new Reply.Changes(knownPosition, end, freshnessFloor, recoveryEpoch, changes, inDoubt);
+    return new Reply.Changes(true, end, freshnessFloor, recoveryEpoch, changes, inDoubt);
   }
 
   private static KeyChange createChange(Write write, long position) {

@@ -267,7 +267,12 @@ public final class ReadService {
       }
       case Request.GetChanges changes ->
           call.reply(
-              ChangeLists.listChanges(state, changes.knownPosition(), floor, getRecoveryEpoch()));
+              ChangeLists.listChanges(
+                  state,
+                  context.limits().keyLists(),
+                  changes.knownPosition(),
+                  floor,
+                  getRecoveryEpoch()));
       case Request.GetOutcome lookup ->
           call.reply(
               Objects.requireNonNullElse(

@@ -111,10 +111,11 @@ final class ChangeIndex {
         }
       }
     }
+    // An unlisted RESOLVE can commit anywhere below the end, even if the end has not moved.
     long start =
-        changes.start() == previous.end() && changes.recoveryEpoch() == previous.recoveryEpoch()
+        changes.isComplete() && changes.recoveryEpoch() == previous.recoveryEpoch()
             ? Math.min(previous.start(), previous.end())
-            : changes.start();
+            : changes.end();
     // Published after the table's updates. The end may be lower than before: the floor holds only
     // where its own replica had no doubt.
     shards.get(shard).window =

@@ -16,7 +16,7 @@ class ChangeIndexTest {
 
   @Test
   void changeAboveTheSiteCutInvalidatesOnlyResultsThatItSeparates() {
-    addChanges(0, 300, 100, List.of(new KeyChange(KEY_HASH, 200)));
+    addChanges(300, 100, List.of(new KeyChange(KEY_HASH, 200)));
     assertThat(mayHaveChanged(50, 199)).isFalse();
     assertThat(mayHaveChanged(200, 300)).isFalse();
     assertThat(mayHaveChanged(199, 200)).isTrue();
@@ -27,7 +27,7 @@ class ChangeIndexTest {
   void keyInDoubtMayHaveChangedAnywhereFromItsPrepare() {
     index.addChanges(
         0,
-        new Reply.Changes(0, 300, 0, 0, List.of(), List.of(new KeyChange(KEY_HASH, 200))),
+        new Reply.Changes(true, 300, 0, 0, List.of(), List.of(new KeyChange(KEY_HASH, 200))),
         100,
         0);
     assertThat(mayHaveChanged(50, 199)).isFalse();
@@ -37,18 +37,26 @@ class ChangeIndexTest {
 
   @Test
   void changeOutlivesLaterRefreshes() {
-    addChanges(0, 300, 100, List.of(new KeyChange(KEY_HASH, 200)));
-    addChanges(300, 400, 150, List.of());
+    addChanges(300, 100, List.of(new KeyChange(KEY_HASH, 200)));
+    addChanges(400, 150, List.of());
     assertThat(mayHaveChanged(199, 400)).isTrue();
-    addChanges(400, 500, 350, List.of());
+    addChanges(500, 350, List.of());
     assertThat(mayHaveChanged(199, 400)).isTrue();
     assertThat(index.getWindow(0).start()).isZero();
   }
 
   @Test
+  void incompleteListRestartsAWindowWhoseEndHasNotMoved() {
+    addChanges(300, 100, List.of());
+    index.addChanges(0, new Reply.Changes(false, 300, 0, 0, List.of(), List.of()), 100, 0);
+
+    assertThat(index.getWindow(0).start()).isEqualTo(300);
+  }
+
+  @Test
   void keepsEveryChangeOfLongList() {
     addChanges(
-        0, 300, 100, IntStream.range(0, 1000).mapToObj(hash -> new KeyChange(hash, 200)).toList());
+        300, 100, IntStream.range(0, 1000).mapToObj(hash -> new KeyChange(hash, 200)).toList());
     assertThat(IntStream.range(0, 1000))
         .allMatch(hash -> index.mayHaveChanged(0, index.getWindow(0), hash, 100, 300));
   }
@@ -68,11 +76,11 @@ class ChangeIndexTest {
 
   @Test
   void readerOnAnotherThreadSeesEveryChangeOfItsWindow() {
-    addChanges(0, 1, 0, List.of(new KeyChange(KEY_HASH, 1)));
+    addChanges(1, 0, List.of(new KeyChange(KEY_HASH, 1)));
     CompletableFuture<Void> writer =
         CompletableFuture.runAsync(() -> {
           for (long end = 2; end < 100_000; end++) {
-            addChanges(end - 1, end, end - end % 3, List.of(new KeyChange(KEY_HASH, end)));
+            addChanges(end, end - end % 3, List.of(new KeyChange(KEY_HASH, end)));
           }
         });
     while (!writer.isDone()) {
@@ -83,8 +91,8 @@ class ChangeIndexTest {
     writer.join();
   }
 
-  private void addChanges(long start, long end, long siteCut, List<KeyChange> changes) {
-    index.addChanges(0, new Reply.Changes(start, end, 0, 0, changes, List.of()), siteCut, 0);
+  private void addChanges(long end, long siteCut, List<KeyChange> changes) {
+    index.addChanges(0, new Reply.Changes(true, end, 0, 0, changes, List.of()), siteCut, 0);
   }
 
   private boolean mayHaveChanged(long firstPosition, long secondPosition) {

@@ -81,7 +81,8 @@ public record ClusterConfig(
             chooseMillis(random, 300, 2000, 20_000),
             chooseMillis(random, 30, 700, 700),
             shortLog ? MILLISECONDS.toNanos(300) : chooseMillis(random, 2000, 60_000),
-            shortLog ? 1 << 20 : 16),
+            shortLog ? 1 << 20 : 16,
+            NodeLimits.KeyLists.DEFAULT),
         new ReadCacheOptions(
             chooseValue(random, 0, 4 << 10, 1 << 20, 1 << 20), chooseValue(random, 1, 1, 16)));
   }
@@ -97,6 +98,33 @@ public record ClusterConfig(
         newReplication,
         newNodeLimits,
         readCache);
+  }
+
+  /** Draws limits that ordinary transactions exceed, so that the routers' fallbacks run. */
+  public ClusterConfig withDrawnKeyLists(RandomGenerator random) {
+    return withKeyLists(
+        new NodeLimits.KeyLists(
+            chooseValue(random, 1, 4, 8192),
+            chooseValue(random, 1, 3, 256),
+            chooseValue(random, 1, 256, 256)));
+  }
+
+  public ClusterConfig withKeyLists(NodeLimits.KeyLists keyLists) {
+    return withLimits(
+        replication,
+        new NodeLimits(
+            nodeLimits.historyNanos(),
+            nodeLimits.maxPinnedHistoryNanos(),
+            nodeLimits.historyBytes(),
+            nodeLimits.maxTransactionBytes(),
+            nodeLimits.maxEntryBytes(),
+            nodeLimits.maxWaitingReads(),
+            nodeLimits.maxRetainedSnapshots(),
+            nodeLimits.outcomeRetentionNanos(),
+            nodeLimits.inDoubtTimeoutNanos(),
+            nodeLimits.flushIntervalNanos(),
+            nodeLimits.cutChunkBytes(),
+            keyLists));
   }
 
   public ClusterConfig withNodesPerSite(int newNodesPerSite) {

@@ -108,7 +108,8 @@ abstract class Scenario {
                 SECONDS.toNanos(2),
                 limits.inDoubtTimeoutNanos(),
                 SECONDS.toNanos(1),
-                1));
+                1,
+                limits.keyLists()));
   }
 
   @BeforeEach

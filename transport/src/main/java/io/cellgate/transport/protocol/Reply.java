@@ -19,7 +19,7 @@ public sealed interface Reply extends Message {
       case Rows.TAG -> Rows.readFields(reader);
       case Changes.TAG ->
           new Changes(
-              reader.readLong(),
+              reader.readBoolean(),
               reader.readLong(),
               reader.readLong(),
               reader.readVarLong(),
@@ -88,16 +88,14 @@ public sealed interface Reply extends Message {
   }
 
   /**
-   * All writes committed above {@code start} and at or below {@code end}, except for those in
-   * {@code inDoubt}.
+   * The writes of the entries above the requested position that committed at or below {@code end}.
    *
-   * @param start the requested position, or {@code end} if the replica cannot list that many
-   *     changes
+   * @param isComplete false if the replica cannot list them, and {@code changes} is empty
    * @param freshnessFloor the lowest cut that meets the request's staleness bound
    * @param inDoubt the keys of unresolved PREPAREs, each with the position of its PREPARE
    */
   record Changes(
-      long start,
+      boolean isComplete,
       long end,
       long freshnessFloor,
       long recoveryEpoch,
@@ -110,7 +108,7 @@ public sealed interface Reply extends Message {
     public void writeTo(ByteWriter writer) {
       writer
           .writeByte(TAG)
-          .writeLong(start)
+          .writeBoolean(isComplete)
           .writeLong(end)
           .writeLong(freshnessFloor)
           .writeVarLong(recoveryEpoch)
