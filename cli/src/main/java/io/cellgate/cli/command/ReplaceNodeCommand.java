@@ -6,11 +6,14 @@ import io.cellgate.server.admin.ClusterAdmin;
 import io.cellgate.server.admin.ClusterStatus;
 import io.cellgate.server.admin.Polling;
 import io.cellgate.server.admin.ProcessAddress;
+import io.cellgate.server.admin.ProcessStatus;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.Hosts;
 import io.cellgate.server.config.ProcessConfig;
 import io.cellgate.server.config.TopologyFile;
+import io.cellgate.transport.netty.Peer;
 import java.io.PrintWriter;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -69,20 +72,32 @@ final class ReplaceNodeCommand extends ClusterSubcommand {
               ids.stream()
                   .map(id -> replaceProcess(config, config.getProcess(id), status))
                   .toList());
-      TopologyFile.write(newConfig);
-      Map<String, String> errors = new TreeMap<>();
+      Map<String, ProcessStatus> statuses = admin.getProcessStatuses(otherIds);
+      requireCurrentFile(newConfig, statuses);
+      Map<String, String> errors = announceAddresses(admin, newConfig, ids, otherIds);
+      Map<String, String> refusals = new TreeMap<>(errors);
+      refusals.keySet().retainAll(statuses.keySet());
+      int informedCount = otherIds.size() - errors.size();
+      // An address that some process has stored is irrevocable.
+      boolean writesFile = refusals.isEmpty() || informedCount > 0;
+      if (writesFile) {
+        TopologyFile.write(newConfig);
+      }
+      if (!refusals.isEmpty()) {
+        throw new CommandException(
+            "%d processes stored the new address, and %s %s, but these running processes did not store it; correct the cause and repeat the command with --id:%s"
+                .formatted(
+                    informedCount,
+                    config.getFile(),
+                    writesFile ? "has it" : "is unchanged",
+                    Polling.formatProblems(ClusterAdmin.formatErrors(refusals))));
+      }
       for (String id : ids) {
         ProcessConfig replacement = newConfig.getProcess(id);
-        errors.putAll(
-            admin.sendRequest(
-                otherIds.stream().filter(otherId -> !errors.containsKey(otherId)).toList(),
-                new AdminRequest.SetAddress(
-                    new ProcessAddress(
-                        id, replacement.host(), replacement.port(), replacement.generation()))));
         output.printf(
             "%s is now at %s.%n", id, Hosts.formatAddress(replacement.host(), replacement.port()));
       }
-      output.printf("Processes informed: %d.%n", otherIds.size() - errors.size());
+      output.printf("Processes informed: %d.%n", informedCount);
       if (!errors.isEmpty()) {
         output.println(
             "These must be restarted with the new file, or informed by repeating this command with --id:"
@@ -98,6 +113,46 @@ final class ReplaceNodeCommand extends ClusterSubcommand {
     output.printf(
         "  - on %s, with no data directories for them, run 'cluster start --id %s'%n",
         host, String.join(",", ids));
+  }
+
+  /** Refuses a {@code newConfig} that lacks or contradicts a replacement in {@code statuses}. */
+  private static void requireCurrentFile(
+      ClusterConfig newConfig, Map<String, ProcessStatus> statuses) {
+    Map<String, Peer> peers = newConfig.getPeers();
+    Map<ProcessAddress, String> conflicts = new LinkedHashMap<>();
+    statuses.forEach((reporterId, status) -> {
+      for (ProcessAddress known : status.replacements()) {
+        Peer proposed = peers.get(known.id());
+        if (proposed != null && known.excludes(proposed)) {
+          conflicts.putIfAbsent(
+              known,
+              reporterId + " has " + known.id() + " at " + known.applyTo(proposed).formatBinding());
+        }
+      }
+    });
+    if (!conflicts.isEmpty()) {
+      throw new CommandException(
+          newConfig.getFile()
+              + " lacks an earlier replacement, so nothing was changed; use the current file, or copy the host, port and generation into this one:"
+              + Polling.formatProblems(List.copyOf(conflicts.values())));
+    }
+  }
+
+  /** Returns the error of each of {@code recipientIds} that did not store all addresses. */
+  private static Map<String, String> announceAddresses(
+      ClusterAdmin admin, ClusterConfig newConfig, List<String> ids, List<String> recipientIds) {
+    Map<String, Peer> peers = newConfig.getPeers();
+    Map<String, String> errors = new TreeMap<>();
+    for (String id : ids) {
+      errors.putAll(
+          admin.sendRequest(
+              recipientIds.stream()
+                  .filter(recipientId -> !errors.containsKey(recipientId))
+                  .toList(),
+              new AdminRequest.SetAddress(
+                  ProcessAddress.fromPeer(Objects.requireNonNull(peers.get(id))))));
+    }
+    return errors;
   }
 
   private List<String> selectIds(ClusterConfig config) {

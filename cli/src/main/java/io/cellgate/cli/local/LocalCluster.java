@@ -5,6 +5,7 @@ import io.cellgate.server.CommandException;
 import io.cellgate.server.admin.ClusterAdmin;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.ClusterSettings;
+import io.cellgate.server.config.DataDirectory;
 import io.cellgate.server.config.DurableFiles;
 import io.cellgate.server.config.Faults;
 import io.cellgate.server.config.NodeLayout;
@@ -206,6 +207,12 @@ public final class LocalCluster {
             config.getFile(),
             config.getSettings().withLinkRoundTrip(roundTrip),
             new Placement(processes, config.getTopology().getReplicas()));
+    if (portsChanged) {
+      // No process runs, and all will read this one file.
+      config
+          .getProcessIds()
+          .forEach(id -> DurableFiles.deleteTree(new DataDirectory(config, id).getAddressFile()));
+    }
     if (portsChanged || roundTripChanged) {
       TopologyFile.write(newConfig);
     }

@@ -35,12 +35,14 @@ public final class ProcessLauncher {
     this.config = config;
   }
 
-  /** Returns the pids of those of {@code ids} that are running. */
+  /** Returns the pids of those of {@code ids} that are running. Throws for another cluster's. */
   public Map<String, Long> findPids(Collection<String> ids) {
     Map<String, Long> pids = new LinkedHashMap<>();
     for (String id : ids) {
-      Long pid = new DataDirectory(config, id).findPid();
+      DataDirectory directory = new DataDirectory(config, id);
+      Long pid = directory.findPid();
       if (pid != null) {
+        directory.requireSameCluster();
         pids.put(id, pid);
       }
     }

@@ -178,7 +178,8 @@ class StatusPageIT {
           process.id(),
           process.site().equals("b")
               ? AdminReply.createFailure("it is not reachable")
-              : new AdminReply(new ProcessStatus(1, 0, 0, 0, 1, false, counters, server), ""));
+              : new AdminReply(
+                  new ProcessStatus(1, 0, 0, 0, 1, false, List.of(), counters, server), ""));
     }
     return new StatusAssembler(config, replies, false).assembleStatus();
   }

@@ -25,7 +25,7 @@ public sealed interface AdminRequest {
 
   record SetDraining(boolean draining) implements AdminRequest {}
 
-  /** Announces a replaced node. It has no effect unless its generation is the highest known. */
+  /** Announces a replaced node. It fails unless it is a repetition or a later generation. */
   record SetAddress(ProcessAddress address) implements AdminRequest {}
 
   record TransferPrimary(int shard, int replicaIndex) implements AdminRequest {}

@@ -1,5 +1,6 @@
 package io.cellgate.server.admin;
 
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -8,6 +9,7 @@ import java.util.Map;
  * @param residentBytes 0 where the operating system has no /proc
  * @param heapAfterGcBytes the heap in use after the last collection, including any garbage that a
  *     young collection leaves in the old generation
+ * @param replacements the addresses that it has for the processes of a generation above 0
  */
 public record ProcessStatus(
     long pid,
@@ -16,5 +18,6 @@ public record ProcessStatus(
     long heapAfterGcBytes,
     int threadCount,
     boolean draining,
+    List<ProcessAddress> replacements,
     Map<String, Long> counters,
     ServerStatus server) {}

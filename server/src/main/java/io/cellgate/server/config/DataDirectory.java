@@ -26,6 +26,7 @@ import org.slf4j.LoggerFactory;
  * ROOT/ID/lock           locked while the process runs; holds its pid
  * ROOT/ID/listening      holds the same pid once all ports are open
  * ROOT/ID/identity.json  the cluster, placement and process that own the directory
+ * ROOT/ID/addresses.json the addresses that this process has bound ids to
  * ROOT/ID.create         present from explicit cluster creation until the node's first start
  * ROOT/logs/ID.log       output of a process that the launcher started
  * </pre>
@@ -34,15 +35,13 @@ import org.slf4j.LoggerFactory;
  */
 public final class DataDirectory {
   private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
-  private static final int FORMAT_VERSION = 1;
   private static final int LOCK_ATTEMPT_COUNT = 20;
   private static final Path SHARED_MEMORY = Path.of("/dev/shm");
 
   /** A closed or collected channel would release the lock. */
   private static final List<FileChannel> LOCKED_CHANNELS = new ArrayList<>();
 
-  private record Identity(
-      int version, String clusterId, long placementChecksum, String id, int generation) {}
+  private record Identity(String clusterId, long placementChecksum, String id, int generation) {}
 
   private final ClusterConfig config;
   private final ProcessConfig process;
@@ -60,6 +59,10 @@ public final class DataDirectory {
 
   public Path getLogFile() {
     return path.resolveSibling("logs").resolve(process.id() + ".log");
+  }
+
+  public Path getAddressFile() {
+    return path.resolve("addresses.json");
   }
 
   public Path getCreationMarker() {
@@ -86,17 +89,14 @@ public final class DataDirectory {
     channel.write(UTF_8.encode("%-19d\n".formatted(ProcessHandle.current().pid())));
     Identity expected =
         new Identity(
-            FORMAT_VERSION,
             config.getSettings().formatClusterId(),
             config.computePlacementChecksum(),
             process.id(),
             process.generation());
-    Path identityFile = path.resolve("identity.json");
-    Identity stored = Json.readFileUnlessCorrupted(identityFile, Identity.class);
+    Identity stored = getIdentityFile().read();
     if (stored == null) {
       // The log names its own cluster and shard. It may be another replica's, like an old disk.
       deleteRollbackRecord();
-      DurableFiles.writeFile(identityFile, Json.formatIndented(expected));
     } else if (!stored.equals(expected)) {
       throw new CommandException(
           path
@@ -106,6 +106,18 @@ public final class DataDirectory {
               + config.getFile()
               + " expects "
               + expected);
+    }
+    getIdentityFile().writeIfChanged(expected);
+  }
+
+  /** Throws a {@link CommandException} if the directory is that of another cluster's process. */
+  public void requireSameCluster() {
+    Identity stored = getIdentityFile().read();
+    String clusterId = config.getSettings().formatClusterId();
+    if (stored != null && !stored.clusterId().equals(clusterId)) {
+      throw new CommandException(
+          "%s belongs to cluster %s, but %s describes cluster %s"
+              .formatted(path, stored.clusterId(), config.getFile(), clusterId));
     }
   }
 
@@ -187,6 +199,10 @@ public final class DataDirectory {
         "cellgate-%s-%s-%08x"
             .formatted(
                 config.getSettings().formatClusterId(), process.id(), path.toString().hashCode()));
+  }
+
+  private ChecksummedFile<Identity> getIdentityFile() {
+    return new ChecksummedFile<>(path.resolve("identity.json"), Identity.class);
   }
 
   private Path getLockFile() {

@@ -44,7 +44,7 @@ record ProcessContext(
     Thread.setDefaultUncaughtExceptionHandler((_, error) -> haltProcess(error));
     DataDirectory directory = new DataDirectory(config, id);
     directory.acquire();
-    PeerRegistry addresses = new PeerRegistry(config, directory);
+    PeerRegistry addresses = new PeerRegistry(config, id);
     return new ProcessContext(
         config,
         process,

@@ -63,6 +63,7 @@ final class ProcessController {
         ResourceUsage.getHeapAfterGcBytes(),
         ResourceUsage.getThreadCount(),
         draining,
+        context.addresses().getReplacements(),
         context.counters().getValues(),
         server.readStatus(loop));
   }
@@ -128,10 +129,9 @@ final class ProcessController {
     if (address.id().equals(context.process().id())) {
       throw new CommandException("a running process cannot be replaced");
     }
-    if (context.addresses().replacePeer(address)) {
-      networks.forEach(
-          (networkLoop, network) -> networkLoop.execute(network::closeOutdatedConnections));
-    }
+    context.addresses().replacePeer(address);
+    networks.forEach(
+        (networkLoop, network) -> networkLoop.execute(network::closeOutdatedConnections));
   }
 
   private void executeOnReplicas(Set<Integer> shards, Consumer<Replica> action) {

@@ -31,20 +31,18 @@ public record Credentials(
   }
 
   /**
-   * Returns the generations on which this process and {@code peerId} must agree: their own, and
-   * those of all nodes of each shard that both host. A replaced node that is still alive can then
-   * be in no quorum with any replica that knows its replacement.
+   * Returns the bindings on which this process and {@code peerId} must agree: their own if they are
+   * replacements, and those of all nodes of each shard that both host. Two nodes with one id can
+   * then be in no quorums that have a replica in common.
    */
-  String describeGenerations(String peerId) {
+  String describeBindings(String peerId) {
     Set<Integer> commonShards = new HashSet<>(getShards(localId));
     commonShards.retainAll(getShards(peerId));
     return peers.values().stream()
-        .filter(peer -> peer.generation() > 0)
         .filter(peer ->
-            peer.id().equals(localId)
-                || peer.id().equals(peerId)
+            (peer.generation() > 0 && (peer.id().equals(localId) || peer.id().equals(peerId)))
                 || !Collections.disjoint(peer.shards(), commonShards))
-        .map(peer -> peer.id() + "=" + peer.generation())
+        .map(peer -> peer.id() + "=" + peer.formatBinding())
         .sorted()
         .collect(Collectors.joining(","));
   }

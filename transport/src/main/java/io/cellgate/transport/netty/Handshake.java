@@ -9,6 +9,7 @@ import io.cellgate.transport.Service;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.util.Arrays;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Mutual authentication by the cluster secret, which never crosses the network.
  *
  * <pre>
- * client: hello      version, cluster id, client id, server id, generations, service, nonce
+ * client: hello      version, cluster id, client id, server id, SHA-256(bindings), service, nonce
  * server: challenge  true, nonce, HMAC("server", hello, nonce);  or false, the reason for refusal
  * client: proof      HMAC("client", hello, nonce), followed at once by its queued messages
  * </pre>
@@ -45,7 +46,7 @@ final class Handshake {
   private final Credentials credentials;
   private final ByteWriter transcript = new ByteWriter();
   private @Nullable String peerId;
-  private String generations = "";
+  private String bindings = "";
 
   Handshake(Credentials credentials) {
     this.credentials = credentials;
@@ -58,7 +59,7 @@ final class Handshake {
             .writeLong(credentials.clusterId())
             .writeString(credentials.localId())
             .writeString(serverId)
-            .writeString(recordGenerations(serverId))
+            .writeBytes(recordBindings(serverId))
             .writeEnum(service)
             .writeRaw(createNonce())
             .toByteArray();
@@ -79,9 +80,9 @@ final class Handshake {
     if (!hello.readString().equals(credentials.localId())) {
       throw new RefusedException("the address belongs to another process of this cluster");
     }
-    if (!hello.readString().equals(recordGenerations(clientId))) {
+    if (!Arrays.equals(hello.readBytes(), recordBindings(clientId))) {
       throw new RefusedException(
-          "the two ends disagree on a replaced node; one has an old topology file");
+          "the two ends disagree on a replaced node or on a node's host; one has an old or edited topology file");
     }
     return new Hello(clientId, hello.readEnum(Service.values()));
   }
@@ -113,13 +114,14 @@ final class Handshake {
 
   /** Returns whether a node has been replaced since the hello in a way that concerns the peer. */
   boolean isOutdated() {
-    return peerId != null && !generations.equals(credentials.describeGenerations(peerId));
+    return peerId != null && !bindings.equals(credentials.describeBindings(peerId));
   }
 
-  private String recordGenerations(String newPeerId) {
+  /** Returns a digest, because the bindings can exceed {@link #MAX_FRAME_BYTES}. */
+  private byte[] recordBindings(String newPeerId) {
     peerId = newPeerId;
-    generations = credentials.describeGenerations(newPeerId);
-    return generations;
+    bindings = credentials.describeBindings(newPeerId);
+    return Sha256.computeDigest(bindings);
   }
 
   private void verifyMac(String role, ByteReader frame) throws RefusedException {

@@ -74,7 +74,7 @@ public final class NettyNetwork implements Network {
     failureListener = listener;
   }
 
-  /** Closes the connections that {@link Credentials#describeGenerations} no longer permits. */
+  /** Closes the connections that {@link Credentials#describeBindings} no longer permits. */
   public void closeOutdatedConnections() {
     connections.stream()
         .filter(connection -> connection.handshake.isOutdated())

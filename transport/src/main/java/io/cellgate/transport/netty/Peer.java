@@ -1,5 +1,6 @@
 package io.cellgate.transport.netty;
 
+import io.netty.util.NetUtil;
 import java.util.Set;
 
 /**
@@ -9,4 +10,15 @@ import java.util.Set;
  * @param generation how often this process has been replaced by one at another address
  */
 public record Peer(
-    String id, String site, String host, int port, Set<Integer> shards, int generation) {}
+    String id, String site, String host, int port, Set<Integer> shards, int generation) {
+  /**
+   * Returns the generation with the address that is bound to it. Generation 0 is bound to its host
+   * only, where the lock of its data directory excludes a second process.
+   */
+  public String formatBinding() {
+    return (generation == 0 ? host : NetUtil.toSocketAddressString(host, port))
+        + " (generation "
+        + generation
+        + ")";
+  }
+}

@@ -1,14 +1,10 @@
 package io.cellgate.transport.netty;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.nio.file.Path;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.security.cert.X509Certificate;
 import java.util.HexFormat;
 import java.util.concurrent.Executor;
@@ -38,13 +34,8 @@ public record PeerTls(SslContext clientContext, SslContext serverContext) {
     if (host.length() <= MAX_COMMON_NAME_LENGTH) {
       return host;
     }
-    try {
-      // No host has this name, since a label has at most 63 characters.
-      return HexFormat.of()
-          .formatHex(MessageDigest.getInstance("SHA-256").digest(host.getBytes(UTF_8)));
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("this JVM lacks SHA-256", e);
-    }
+    // No host has this name, since a label has at most 63 characters.
+    return HexFormat.of().formatHex(Sha256.computeDigest(host));
   }
 
   /** Loads PEM files. */

@@ -24,6 +24,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class NettyNetworkTest {
@@ -152,6 +154,18 @@ class NettyNetworkTest {
         new NettyNetwork(loop, new Credentials(1, "local", stalePeers, SECRET, null, links)),
         "router");
     assertThat(clientEvents.take()).isEqualTo("router");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void refusesReplicaThatHasAnotherHostForTheSameGeneration(int generation) throws Exception {
+    peers.put("copy", new Peer("copy", "a", "127.0.0.1", 0, Set.of(7), 0));
+    peers.put("replaced", new Peer("replaced", "a", "127.0.0.7", 0, Set.of(7), generation));
+    Map<String, Peer> otherPeers = Map.copyOf(peers);
+    peers.put("replaced", new Peer("replaced", "a", "127.0.0.8", 0, Set.of(7), generation));
+    assertRefused(
+        new NettyNetwork(loop, new Credentials(1, "copy", otherPeers, SECRET, null, links)),
+        "disagree on a replaced node");
   }
 
   @Test
