@@ -59,7 +59,7 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
   private boolean isDisconnected;
 
   private boolean isDumpProgram;
-  private boolean usesMariaDbLibrary;
+  private String libraryName = "";
   private Cancellable loginTimeout = Cancellable.NONE;
   private Cancellable writeTimeout = Cancellable.NONE;
   private Cancellable idleCheck = Cancellable.NONE;
@@ -257,12 +257,17 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
   }
 
   public boolean isMariaDbDumpProgram() {
-    return isDumpProgram && usesMariaDbLibrary;
+    return isDumpProgram && libraryName.equals("libmariadb");
+  }
+
+  /** Returns whether the driver sends all statements of a batch before it reads any response. */
+  public boolean pipelinesBatches() {
+    return libraryName.equals("MariaDB Connector/J");
   }
 
   void identifyClient(Map<String, String> attributes) {
     String name = attributes.getOrDefault(HandshakeResponse.PROGRAM_NAME, "");
-    usesMariaDbLibrary = "libmariadb".equals(attributes.get(HandshakeResponse.LIBRARY_NAME));
+    libraryName = attributes.getOrDefault(HandshakeResponse.LIBRARY_NAME, "");
     isDumpProgram = name.equals("mysqldump") || name.equals("mariadb-dump");
   }
 

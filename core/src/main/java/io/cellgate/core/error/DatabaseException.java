@@ -39,6 +39,15 @@ public final class DatabaseException extends RuntimeException {
     return code == errorCode.getCode();
   }
 
+  /** Returns whether the SQLSTATE has class 40, "transaction rollback". */
+  public boolean isRollback() {
+    return sqlState.startsWith("40");
+  }
+
+  public DatabaseException withSqlState(String newSqlState) {
+    return new DatabaseException(code, newSqlState, getMessage());
+  }
+
   public void writeTo(ByteWriter writer) {
     writer.writeVarInt(code).writeString(sqlState).writeString(getMessage());
   }

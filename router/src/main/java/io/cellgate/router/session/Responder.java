@@ -27,6 +27,9 @@ public final class Responder {
   /** The next statement, while it waits for the client to read the earlier results. */
   private @Nullable Runnable pausedStatement;
 
+  /** Null between statements, and during a command that runs none. */
+  private @Nullable Statement runningStatement;
+
   private byte @Nullable [] statementText;
   private boolean keepsFoundRows;
   private int textStart;
@@ -56,6 +59,7 @@ public final class Responder {
   void beginStatement(Statement statement, byte[] text, int start, int end) {
     state.beginStatement();
     keepsFoundRows = statement instanceof ShowStatement show && show.subject().keepsFoundRows();
+    runningStatement = statement;
     statementText = text;
     textStart = start;
     boolean hasPassword =
@@ -74,7 +78,7 @@ public final class Responder {
 
   void sendOk(long affectedRows, long lastInsertId, String info) {
     Runnable next = nextStatement;
-    statementText = null;
+    clearStatement();
     state.transaction.reportSuccess();
     responses.writeOk(affectedRows, lastInsertId, finishDiagnostics(affectedRows), info);
     scheduleStatement(next);
@@ -82,17 +86,17 @@ public final class Responder {
 
   void endResultSet() {
     Runnable next = nextStatement;
-    statementText = null;
+    clearStatement();
     responses.endResultSet(finishDiagnostics(-1));
     scheduleStatement(next);
   }
 
   void sendError(DatabaseException cause) {
-    DatabaseException error = state.transaction.reportFailure(cause);
+    DatabaseException error = state.transaction.reportFailure(cause, runningStatement);
     nextStatement = null;
-    statementText = null;
+    clearStatement();
     state.diagnostics.failStatement(error, recordsNotes());
-    state.server.counters.countError(error);
+    state.server.counters.countError(error.hasCode(ClusterError.CONFLICT) ? cause : error);
     responses.writeError(error);
   }
 
@@ -131,6 +135,11 @@ public final class Responder {
           }
         },
         this::sendError);
+  }
+
+  private void clearStatement() {
+    runningStatement = null;
+    statementText = null;
   }
 
   private long finishDiagnostics(long affectedRows) {

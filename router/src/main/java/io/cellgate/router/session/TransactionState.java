@@ -13,6 +13,9 @@ import io.cellgate.mysql.StatusFlags;
 import io.cellgate.router.variables.SessionSettings;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.AccessLevel;
+import io.cellgate.sql.ast.DdlStatement;
+import io.cellgate.sql.ast.SessionStatement;
+import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.CatalogReader;
 import io.cellgate.sql.plan.Footprints;
@@ -76,6 +79,9 @@ public final class TransactionState {
 
   /** The error that ended a pinned session, while the client may not know that it ended. */
   private @Nullable DatabaseException lossCause;
+
+  /** Whether the rest of a pipelined batch may follow, whose transaction was rolled back. */
+  private boolean refusesAutocommitWrites;
 
   TransactionState(SessionState state) {
     this.state = state;
@@ -157,12 +163,10 @@ public final class TransactionState {
   /** Opens a transaction. {@code isReadOnly} is null if the statement names no access mode. */
   void begin(@Nullable Boolean isReadOnly) {
     boolean refusesWrites = isReadOnly == null ? isReadOnly() : isReadOnly;
-    if (refusesWrites || !state.hasAccess(AccessLevel.READ_WRITE)) {
-      kind = Kind.READ_ONLY;
-    } else {
-      acquirePermit(state.server.transactionPermits, "open read-write transactions");
-      kind = Kind.READ_WRITE;
-    }
+    kind =
+        refusesWrites || !state.hasAccess(AccessLevel.READ_WRITE)
+            ? Kind.READ_ONLY
+            : Kind.READ_WRITE;
     characteristics =
         new TransactionCharacteristics(
             characteristics.getIsolation(state.getSettings()), refusesWrites);
@@ -210,6 +214,10 @@ public final class TransactionState {
     joinTransaction();
     if (access == Plan.Access.WRITE && isReadOnly()) {
       throw createReadOnlyError();
+    }
+    if (access == Plan.Access.WRITE && refusesAutocommitWrites && !isOpen()) {
+      throw ClusterError.CONFLICT.toException(
+          "Transaction was rolled back by an earlier error; send ROLLBACK before the next write");
     }
     if (access == Plan.Access.LOCK && isOpen() && kind != Kind.READ_WRITE) {
       prepareSharedLocks();
@@ -290,19 +298,42 @@ public final class TransactionState {
   /**
    * Returns the error that the client receives for {@code error}. SQLSTATE class 40 tells it that
    * the whole transaction was rolled back and can run again, so this method makes that true.
+   *
+   * @param statement the one that failed, or null for a command that runs none, such as PREPARE
    */
-  DatabaseException reportFailure(DatabaseException error) {
-    boolean meansRollback = error.getSqlState().startsWith("40");
-    if (isOpen() ? meansRollback : hasOpenedSession) {
-      end();
-    }
+  DatabaseException reportFailure(DatabaseException error, @Nullable Statement statement) {
     boolean isCommitted = hasUnreportedCommit;
     hasUnreportedCommit = false;
-    return meansRollback && isCommitted
-        ? ClusterError.FAILED_AFTER_COMMIT.toException(
-            "The open transaction was committed, and then this statement failed (%d: %s)"
-                .formatted(error.getCode(), error.getMessage()))
-        : error;
+    if (!error.isRollback()) {
+      if (!isOpen() && hasOpenedSession) {
+        end();
+      }
+      return error;
+    }
+    if (isOpen() && RollbackErrors.isAuxiliary(statement)) {
+      return RollbackErrors.toStatementError(error);
+    }
+    boolean isReadWrite = isOpen() ? kind == Kind.READ_WRITE : beginsReadWrite(statement);
+    if (isOpen() || hasOpenedSession) {
+      end();
+      refusesAutocommitWrites =
+          isReadWrite
+              && state.connection.pipelinesBatches()
+              && !(statement instanceof SessionStatement.Commit(boolean chain) && !chain);
+    }
+    if (isCommitted) {
+      return RollbackErrors.toFailureAfterCommit(error);
+    }
+    return isReadWrite ? RollbackErrors.toConflict(error) : error;
+  }
+
+  /** Returns whether {@code statement} would open a read-write transaction without a BEGIN. */
+  private boolean beginsReadWrite(@Nullable Statement statement) {
+    return !state.getSettings().isAutocommit
+        && !RollbackErrors.isAuxiliary(statement)
+        && !(statement instanceof SessionStatement || statement instanceof DdlStatement)
+        && !isReadOnly()
+        && state.hasAccess(AccessLevel.READ_WRITE);
   }
 
   boolean isLost() {
@@ -333,7 +364,15 @@ public final class TransactionState {
             end();
             callback.onSuccess(position);
           };
-      transaction.commit(Callback.of(onCommit, error -> endWithError(error, callback)));
+      Consumer<DatabaseException> onFailure =
+          error -> {
+            // Otherwise reportFailure ends the transaction, since it needs to know its kind.
+            if (!error.isRollback()) {
+              end();
+            }
+            callback.onFailure(error);
+          };
+      transaction.commit(Callback.of(onCommit, onFailure));
       return;
     }
     end();
@@ -360,6 +399,7 @@ public final class TransactionState {
     hasWritten = false;
     hasSharedLocks = false;
     lossCause = null;
+    refusesAutocommitWrites = false;
     savepoints.clear();
     catalogChecks.endTransaction();
     if (heldPermits != null) {
@@ -395,9 +435,6 @@ public final class TransactionState {
       throw SqlError.unsupported(
           "FOR SHARE in a read-only transaction that has read from replicas; lock first, or SET read_mode = 'primary'");
     }
-    if (heldPermits == null) {
-      acquirePermit(state.server.transactionPermits, "open read-write transactions");
-    }
     hasSharedLocks = true;
   }
 
@@ -412,7 +449,6 @@ public final class TransactionState {
   private void checkNotLost() {
     DatabaseException cause = lossCause;
     if (cause != null) {
-      end();
       throw ClusterError.CONFLICT.toException(
           "Transaction was rolled back by an earlier error (%d: %s); restart it"
               .formatted(cause.getCode(), cause.getMessage()));
@@ -420,7 +456,7 @@ public final class TransactionState {
   }
 
   private ShardSession openSession(boolean writes, Catalog catalog) {
-    // Not at BEGIN: a client that pipelines its statements would then run them under autocommit.
+    // BEGIN is never refused: a client that pipelines statements would run them under autocommit.
     DatabaseException refusal = state.loop.admission.findRefusal(writes);
     SessionSettings settings = state.getSettings();
     Cluster cluster = state.loop.cluster;
@@ -428,6 +464,9 @@ public final class TransactionState {
     if (writes || readsPrimaries()) {
       if (refusal != null) {
         throw refusal;
+      }
+      if (heldPermits == null && (kind == Kind.READ_WRITE || hasSharedLocks)) {
+        acquirePermit(state.server.transactionPermits, "open read-write transactions");
       }
       transaction =
           cluster.beginTransaction(

@@ -1,6 +1,7 @@
 package io.cellgate.router.session;
 
 import static io.cellgate.router.session.Sql.assertFails;
+import static io.cellgate.router.session.Sql.assertRolledBack;
 import static io.cellgate.router.session.Sql.execute;
 import static io.cellgate.router.session.Sql.queryRow;
 import static io.cellgate.router.session.Sql.queryRows;
@@ -9,7 +10,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -81,12 +81,18 @@ class InterruptionTest extends SessionFixture {
     Connection first = server.connect(port);
     Connection second = server.connect(port);
     assertFails(() -> server.connect(port), 1040);
-    for (String begin : List.of("BEGIN", "START TRANSACTION WITH CONSISTENT SNAPSHOT")) {
-      execute(first, begin);
-      assertFails(second, begin, 9002);
-      execute(second, "START TRANSACTION READ ONLY");
-      execute(first, "COMMIT");
-      execute(second, begin, "ROLLBACK");
-    }
+    execute(first, "BEGIN", TOTAL);
+    execute(second, "BEGIN");
+    assertRolledBack(second, TOTAL, 9002);
+    execute(second, "START TRANSACTION READ ONLY", TOTAL);
+    execute(first, "COMMIT");
+    execute(second, "BEGIN", TOTAL, "ROLLBACK");
+
+    String beginSnapshot = "START TRANSACTION WITH CONSISTENT SNAPSHOT";
+    execute(first, beginSnapshot);
+    assertFails(second, beginSnapshot, 9002);
+    execute(second, "START TRANSACTION READ ONLY");
+    execute(first, "COMMIT");
+    execute(second, beginSnapshot, "ROLLBACK");
   }
 }

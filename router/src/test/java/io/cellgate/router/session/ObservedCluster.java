@@ -40,6 +40,12 @@ final class ObservedCluster implements Cluster {
   /** Each fails one batch, and rolls its transaction back. */
   final Queue<ClusterError> failures = new ConcurrentLinkedQueue<>();
 
+  /** While not null, it fails every batch that reads the catalog or an id counter. */
+  volatile ClusterError catalogFailure;
+
+  /** Each fails one COMMIT. */
+  final Queue<ClusterError> commitFailures = new ConcurrentLinkedQueue<>();
+
   /** While true, a batch waits until it is cancelled, as if for a lock. */
   volatile boolean blocksBatches;
 
@@ -145,7 +151,13 @@ final class ObservedCluster implements Cluster {
 
     @Override
     public void commit(Callback<Long> callback) {
-      getTransaction().commit(callback);
+      ClusterError failure = commitFailures.poll();
+      if (failure == null) {
+        getTransaction().commit(callback);
+      } else {
+        session.close();
+        callback.onFailure(failure.toException("injected"));
+      }
     }
 
     @Override
@@ -195,7 +207,11 @@ final class ObservedCluster implements Cluster {
     private boolean admitBatch(List<ShardRequest> requests, Callback<List<Page>> callback) {
       boolean isCatalogProgram = requests.getFirst().program()[0] == 0;
       if (isCatalogProgram) {
-        return true;
+        ClusterError failure = catalogFailure;
+        if (failure != null) {
+          callback.onFailure(failure.toException("injected"));
+        }
+        return failure == null;
       }
       if (!isRecorded) {
         isRecorded = true;

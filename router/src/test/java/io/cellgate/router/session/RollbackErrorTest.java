@@ -1,6 +1,7 @@
 package io.cellgate.router.session;
 
 import static io.cellgate.router.session.Sql.assertFails;
+import static io.cellgate.router.session.Sql.assertRolledBack;
 import static io.cellgate.router.session.Sql.execute;
 import static io.cellgate.router.session.Sql.queryRow;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -36,7 +37,7 @@ class RollbackErrorTest extends SessionFixture {
     execute(
         connection,
         "SET position_token = '" + PositionToken.encode(TestServer.CLUSTER_ID, 1000) + "'");
-    assertFails(connection, TOTAL, 9001);
+    assertRolledBack(connection, TOTAL, 9001);
     execute(connection, "COMMIT");
     assertThat(queryRow(server.connect(), TOTAL)).isEqualTo("60");
   }
@@ -45,7 +46,7 @@ class RollbackErrorTest extends SessionFixture {
   void refusalOutsideQueryRollsBack() throws SQLException {
     Connection limited = connectWithLimits();
     execute(limited, "BEGIN", INCREMENT);
-    assertFails(limited, "SET @a = REPEAT('x', 2000)", 9002);
+    assertRolledBack(limited, "SET @a = REPEAT('x', 2000)", 9002);
     execute(limited, "COMMIT");
     assertThat(queryRow(limited, TOTAL)).isEqualTo("60");
   }

@@ -52,6 +52,15 @@ final class Sql {
     assertFails(() -> execute(connection, statement), expectedCode);
   }
 
+  /** Expects error 1213, as which a read-write transaction gets the refusal {@code causeCode}. */
+  static void assertRolledBack(Connection connection, String statement, int causeCode) {
+    assertThatExceptionOfType(SQLException.class)
+        .isThrownBy(() -> execute(connection, statement))
+        .withMessageContaining("Transaction was rolled back by error " + causeCode + ":")
+        .returns(1213, SQLException::getErrorCode)
+        .returns("40001", SQLException::getSQLState);
+  }
+
   static void assertFails(ThrowingCallable action, int expectedCode) {
     assertThatExceptionOfType(SQLException.class)
         .isThrownBy(action)

@@ -2,14 +2,27 @@ package io.cellgate.workload.client;
 
 import java.sql.SQLException;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Classifies errors by the codes that cellgate documents. */
 public final class SqlErrors {
   private static final Set<Integer> REFUSAL_CODES = Set.of(1205, 1213, 9001, 9002, 9003);
   private static final int OUTCOME_UNKNOWN_CODE = 9004;
   private static final int DUPLICATE_KEY_CODE = 1062;
+  private static final int CONFLICT_CODE = 1213;
+  private static final Pattern ROLLBACK_CAUSE =
+      Pattern.compile("Transaction was rolled back by error (\\d{4}):");
 
   private SqlErrors() {}
+
+  /** Returns the code of {@code error}, or that of the refusal which it reports as error 1213. */
+  public static int getCauseCode(SQLException error) {
+    Matcher cause = ROLLBACK_CAUSE.matcher(String.valueOf(error.getMessage()));
+    return error.getErrorCode() == CONFLICT_CODE && cause.find()
+        ? Integer.parseInt(cause.group(1))
+        : error.getErrorCode();
+  }
 
   /** Returns whether the server declined the statement, which then had no effect. */
   public static boolean isRefusal(SQLException error) {

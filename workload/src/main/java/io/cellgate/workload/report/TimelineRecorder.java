@@ -45,7 +45,7 @@ public final class TimelineRecorder {
     }
     if (key.second() >= 0) {
       errors.merge(
-          error.getErrorCode() + " (" + error.getSQLState() + ")",
+          SqlErrors.getCauseCode(error) + " (" + error.getSQLState() + ")",
           new ErrorCount(1, String.valueOf(error.getMessage())),
           ErrorCount::add);
     }

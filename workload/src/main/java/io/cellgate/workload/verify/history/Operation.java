@@ -1,5 +1,6 @@
 package io.cellgate.workload.verify.history;
 
+import io.cellgate.workload.client.SqlErrors;
 import java.sql.SQLException;
 import java.util.List;
 
@@ -82,7 +83,7 @@ public record Operation(
 
     public static Failure fromException(SQLException error) {
       return new Failure(
-          Math.max(error.getErrorCode(), NO_RESPONSE), String.valueOf(error.getMessage()));
+          Math.max(SqlErrors.getCauseCode(error), NO_RESPONSE), String.valueOf(error.getMessage()));
     }
 
     /** Returns whether it promises that a commit had no effect. */

@@ -46,7 +46,7 @@ final class SchemaClient implements AutoCloseable {
   }
 
   static int getCode(SQLException error) {
-    return Math.max(error.getErrorCode(), Operation.Failure.NO_RESPONSE);
+    return Math.max(SqlErrors.getCauseCode(error), Operation.Failure.NO_RESPONSE);
   }
 
   /** Returns whether a fault or another client can have caused {@code error}. */
