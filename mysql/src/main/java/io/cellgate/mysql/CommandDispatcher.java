@@ -93,21 +93,24 @@ final class CommandDispatcher {
     connection
         .getHandler()
         .prepareStatement(
-            payload, 1, (statement, columns) -> addStatement(statement, columns, payload.length));
+            payload,
+            1,
+            (statement, description) -> addStatement(statement, description, payload.length));
   }
 
-  private void addStatement(PreparedStatement statement, ResultColumns columns, int textLength) {
+  private void addStatement(
+      PreparedStatement statement, StatementDescription description, int textLength) {
     if (connection.isClosed()) {
       return;
     }
     int id;
     try {
-      id = statements.addStatement(statement, columns.getCount(), textLength);
+      id = statements.addStatement(statement, description.columns().getCount(), textLength);
     } catch (DatabaseException e) {
       connection.getHandler().failCommand(e);
       return;
     }
-    responses.writePrepareResult(id, statement.getParameterCount(), columns);
+    responses.writePrepareResult(id, description);
   }
 
   private void executeStatement(PayloadReader reader) {

@@ -30,9 +30,9 @@ public interface CommandHandler {
   /** Runs the statements in {@code payload} from {@code offset}. The handler may keep the array. */
   void executeQuery(byte[] payload, int offset);
 
-  /** Passes the statement and its result columns to {@code onPrepared}, or answers an error. */
+  /** Passes the statement and its description to {@code onPrepared}, or answers an error. */
   void prepareStatement(
-      byte[] payload, int offset, BiConsumer<PreparedStatement, ResultColumns> onPrepared);
+      byte[] payload, int offset, BiConsumer<PreparedStatement, StatementDescription> onPrepared);
 
   void useDatabase(String database);
 

@@ -19,7 +19,11 @@ import org.jspecify.annotations.Nullable;
 final class ParameterDecoder {
   private static final int MAX_DECIMAL_LENGTH = 512;
   private static final int MAX_DATETIME_LENGTH = 26;
+  private static final int MAX_YEAR = 9999;
   private static final int MAX_TIME_HOURS = 838;
+  private static final int DATETIME_BYTES = 11;
+  private static final int TIME_BYTES = 12;
+  private static final int MAX_OFFSET_MINUTES = 14 * 60;
   private static final Pattern VALID_CLOCK =
       Pattern.compile("(\\d{2,3}):([0-5]\\d):([0-5]\\d(?:\\.\\d{6})?)");
 
@@ -32,9 +36,10 @@ final class ParameterDecoder {
           readInteger(reader, type.getIntegerLength(), isUnsigned);
       case FLOAT -> requireFinite(Float.intBitsToFloat((int) reader.readInteger(Float.BYTES)));
       case DOUBLE -> requireFinite(Double.longBitsToDouble(reader.readInteger(Double.BYTES)));
-      case DATE -> readDateTime(readTemporalFields(reader, 11), false);
-      case DATETIME, TIMESTAMP -> readDateTime(readTemporalFields(reader, 11), true);
-      case TIME -> readTime(readTemporalFields(reader, 12));
+      case DATE -> readDateTime(readTemporalFields(reader, type, DATETIME_BYTES), false);
+      case DATETIME, TIMESTAMP ->
+          readZonedDateTime(readTemporalFields(reader, type, DATETIME_BYTES + Short.BYTES));
+      case TIME -> readTime(readTemporalFields(reader, type, TIME_BYTES));
       default -> convertBytes(reader.readLengthEncodedBytes(), type);
     };
   }
@@ -89,8 +94,32 @@ final class ParameterDecoder {
   }
 
   /** Restores the trailing zero fields that the sender omitted. */
-  private static PayloadReader readTemporalFields(PayloadReader reader, int fullLength) {
-    return new PayloadReader(Arrays.copyOf(reader.readBytes(reader.readByte()), fullLength));
+  private static PayloadReader readTemporalFields(
+      PayloadReader reader, FieldType type, int fullLength) {
+    byte[] bytes = reader.readBytes(reader.readByte());
+    if (bytes.length > fullLength) {
+      throw ProtocolError.WRONG_ARGUMENTS.toException(
+          "%s parameter has %d bytes; the maximum is %d".formatted(type, bytes.length, fullLength));
+    }
+    return new PayloadReader(Arrays.copyOf(bytes, fullLength));
+  }
+
+  /** Returns the value in UTC. Its last field is the time zone offset in minutes. */
+  private static Object readZonedDateTime(PayloadReader fields) {
+    Object value = readDateTime(fields, true);
+    short offsetMinutes = (short) fields.readInteger(Short.BYTES);
+    if (offsetMinutes == 0) {
+      return value;
+    }
+    if (value instanceof LocalDateTime local && Math.abs(offsetMinutes) <= MAX_OFFSET_MINUTES) {
+      LocalDateTime utc = local.minusMinutes(offsetMinutes);
+      if (utc.getYear() >= 1 && utc.getYear() <= MAX_YEAR) {
+        return utc;
+      }
+    }
+    throw ProtocolError.WRONG_ARGUMENTS.toException(
+        "DATETIME parameter %s with a time zone offset of %d minutes is invalid"
+            .formatted(value, offsetMinutes));
   }
 
   /** A date that does not exist becomes text, which the statement handles as it does a literal. */

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cellgate.core.error.DatabaseException;
 import io.netty.buffer.ByteBuf;
-import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,10 +20,6 @@ public final class ResponseWriter {
 
   /** MySQL's C library cuts messages at 512 bytes. */
   private static final int MAX_MESSAGE_LENGTH = 512;
-
-  private static final ColumnDefinition PARAMETER =
-      new ColumnDefinition(
-          "", "", "", "?", "", ColumnDefinition.BINARY_COLLATION_ID, 0, FieldType.VAR_STRING, 0, 0);
 
   private final MysqlConnection connection;
   private final PacketWriter packets;
@@ -152,17 +147,19 @@ public final class ResponseWriter {
     endResultSet();
   }
 
-  void writePrepareResult(int statementId, int parameterCount, ResultColumns columns) {
+  void writePrepareResult(int statementId, StatementDescription description) {
+    ResultColumns parameters = description.parameters();
+    ResultColumns columns = description.columns();
     packets
         .beginPacket()
         .writeByte(OK_HEADER)
         .writeIntLE(statementId)
         .writeShortLE(columns.getCount())
-        .writeShortLE(parameterCount)
+        .writeShortLE(parameters.getCount())
         .writeZero(3);
     packets.endPacket();
-    if (parameterCount > 0) {
-      writeColumns(new ResultColumns(Collections.nCopies(parameterCount, PARAMETER)));
+    if (parameters.getCount() > 0) {
+      writeColumns(parameters);
     }
     if (columns.getCount() > 0) {
       writeColumns(columns);

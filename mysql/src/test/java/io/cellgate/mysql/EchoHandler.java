@@ -4,6 +4,7 @@ import io.cellgate.core.auth.PasswordHash;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
@@ -59,7 +60,7 @@ final class EchoHandler implements CommandHandler {
   /** Prepares a statement with one parameter per byte of text. */
   @Override
   public void prepareStatement(
-      byte[] payload, int offset, BiConsumer<PreparedStatement, ResultColumns> onPrepared) {
+      byte[] payload, int offset, BiConsumer<PreparedStatement, StatementDescription> onPrepared) {
     onPrepared.accept(
         new PreparedStatement() {
           @Override
@@ -79,7 +80,10 @@ final class EchoHandler implements CommandHandler {
             responses.endResultSet();
           }
         },
-        ResultColumns.NONE);
+        new StatementDescription(
+            new ResultColumns(
+                Collections.nCopies(payload.length - offset, COLUMNS.getDefinitions().getFirst())),
+            ResultColumns.NONE));
   }
 
   @Override

@@ -8,6 +8,8 @@ import java.time.Duration;
 import java.time.LocalDateTime;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PreparedStatementTest {
   private static final int PREPARE = 0x16;
@@ -42,6 +44,32 @@ class PreparedStatementTest {
             Duration.parse("-PT51H4M5S"),
             "é",
             null);
+  }
+
+  @Test
+  void timeZoneOffsetOfDateTimeIsApplied() {
+    prepareStatement(1);
+    String local = "0d ee070102 0a0000 00000000";
+    assertThat(executeStatement("00 01 0c00" + local + "4a01"))
+        .containsExactly(LocalDateTime.of(2030, 1, 2, 4, 30));
+    assertThat(executeStatement("00 01 0700" + local + "c4ff"))
+        .containsExactly(LocalDateTime.of(2030, 1, 2, 11, 0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "0c00 0d ee070102 0a0000 00000000 4903",
+        "0c00 0d ee07021e 0a0000 00000000 3c00",
+        "0c00 0d 0f270c1f 170000 00000000 c4ff",
+        "0c00 0e ee070102 0a0000 00000000 3c0000",
+        "0a00 0d ee070102 000000 00000000 3c00",
+        "0b00 0e 00 00000000 0a0000 00000000 3c00"
+      })
+  void temporalValueWithInvalidOffsetOrSurplusBytesIsRefused(String typeAndValue) {
+    prepareStatement(1);
+    client.sendCommand(EXECUTE, EXECUTE_FIRST + "00 01" + typeAndValue);
+    assertThat(client.readErrorCode()).isEqualTo(1210);
   }
 
   @Test

@@ -1,15 +1,18 @@
 package io.cellgate.cli.differential;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.cli.harness.MySqlServer;
 import io.cellgate.cli.harness.ProtocolClient;
 import io.cellgate.cli.harness.TestCluster;
 import io.cellgate.cli.harness.WireParameter;
+import io.cellgate.mysql.ColumnDefinition;
 import io.cellgate.mysql.FieldType;
 import java.io.IOException;
 import java.io.InputStream;
 import java.math.BigDecimal;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.List;
@@ -30,6 +33,45 @@ class ValuesIT {
   @Test
   void mySqlGivesTheExpectedValues() throws IOException {
     checkServer(MySqlServer.getShared().getPort(), "");
+  }
+
+  /** MySQL gives that parameter another coercibility when it prepares the statement again. */
+  @Test
+  void parameterOfNullIfIsRefusedBesideOneOfAnUnexpectedType() throws Exception {
+    try (ProtocolClient client = connectToNewDatabase()) {
+      client.requireSuccess("CREATE TABLE t (id INT PRIMARY KEY, name VARCHAR(4))");
+      client.requireSuccess("INSERT INTO t VALUES (1, 'b')");
+      String statement = "SELECT NULLIF(?, name) = 'a' FROM t WHERE id < ? with STRING:a; STRING:";
+
+      assertThat(runStatement(client, statement + "10")).isEqualTo("1");
+      assertThat(runStatement(client, statement + "1e1")).isEqualTo("error 1235");
+    }
+  }
+
+  @Test
+  void parameterTypesDoNotDependOnAnotherConnection() throws Exception {
+    TestCluster cluster = TestCluster.getShared();
+    try (ProtocolClient first = new ProtocolClient(cluster.getPort("a"), cluster.getPassword());
+        ProtocolClient second = new ProtocolClient(cluster.getPort("a"), cluster.getPassword())) {
+      first.requireSuccess("SET NAMES utf8mb4 COLLATE utf8mb4_bin");
+      String comparison = "SELECT ? = 'all' with STRING:ALL";
+      assertThat(runStatement(first, comparison)).isEqualTo("0");
+      assertThat(runStatement(second, comparison)).isEqualTo("1");
+      assertThat(runStatement(first, comparison)).isEqualTo("0");
+
+      first.requireSuccess("SET @addend = 0e0");
+      second.requireSuccess("SET @addend = 0");
+      String sum = "SELECT ? + @addend with LONGLONG:9007199254740993";
+      assertThat(runStatement(first, sum)).isEqualTo("9.007199254740992E15");
+      assertThat(runStatement(second, sum)).isEqualTo("9007199254740993");
+    }
+  }
+
+  private static ProtocolClient connectToNewDatabase() throws Exception {
+    TestCluster cluster = TestCluster.getShared();
+    ProtocolClient client = new ProtocolClient(cluster.getPort("a"), cluster.getPassword());
+    client.requireSuccess("USE " + cluster.createDatabase());
+    return client;
   }
 
   private static void checkServer(int port, String password) throws IOException {
@@ -54,7 +96,7 @@ class ValuesIT {
 
   private static String runStatement(ProtocolClient client, String line) {
     boolean showsTypes = line.startsWith("types ");
-    String[] parts = line.replaceFirst("^types ", "").split(" with ", 2);
+    String[] parts = line.replaceFirst("^(types|describe|parameters) ", "").split(" with ", 2);
     ProtocolClient.Response response =
         parts.length == 1
             ? client.query(parts[0])
@@ -64,9 +106,17 @@ class ValuesIT {
     if (response.errorCode() != 0) {
       return "error " + response.errorCode();
     }
+    if (line.startsWith("parameters ")) {
+      return String.join(", ", Outcome.describeParameters(client));
+    }
     if (showsTypes) {
       return response.columns().stream()
           .map(column -> column.type().name())
+          .collect(Collectors.joining(", "));
+    }
+    if (line.startsWith("describe ")) {
+      return response.columns().stream()
+          .map(ValuesIT::describeColumn)
           .collect(Collectors.joining(", "));
     }
     String rows =
@@ -76,6 +126,11 @@ class ValuesIT {
     return response.warningCount() == 0
         ? rows
         : (rows + " warning " + client.query("SHOW WARNINGS").rows().getFirst().get(1)).strip();
+  }
+
+  private static String describeColumn(ColumnDefinition column) {
+    boolean isNullable = (column.flags() & ColumnDefinition.NOT_NULL_FLAG) == 0;
+    return "%s(%d)%s".formatted(column.type(), column.length(), isNullable ? "" : " NOT NULL");
   }
 
   private static List<WireParameter> parseParameters(String text) {
@@ -89,6 +144,8 @@ class ValuesIT {
         type,
         switch (type) {
           case LONGLONG, DOUBLE -> new BigDecimal(parts[1]);
+          case NULL -> null;
+          case TIME -> Duration.parse(parts[1]);
           case DATE -> LocalDate.parse(parts[1]);
           default -> parts[1];
         });

@@ -33,6 +33,7 @@ public final class ProtocolClient implements AutoCloseable {
   private static final int ERROR_HEADER = 0xFF;
 
   private final PacketSocket socket;
+  private List<ColumnDefinition> preparedParameters = List.of();
 
   /**
    * An ERR packet, an OK packet or a result set.
@@ -87,7 +88,7 @@ public final class ProtocolClient implements AutoCloseable {
     }
     int statementId = prepared.readIntLE();
     int columnCount = prepared.readUnsignedShortLE();
-    readColumns(prepared.readUnsignedShortLE());
+    preparedParameters = readColumns(prepared.readUnsignedShortLE());
     readColumns(columnCount);
     Response response = null;
     for (List<WireParameter> parameters : parameterLists) {
@@ -98,6 +99,11 @@ public final class ProtocolClient implements AutoCloseable {
     }
     socket.writeCommands(Unpooled.buffer().writeByte(COM_STMT_CLOSE).writeIntLE(statementId));
     return response;
+  }
+
+  /** Returns how the server described the parameters of the last statement that it prepared. */
+  public List<ColumnDefinition> getPreparedParameters() {
+    return preparedParameters;
   }
 
   @Override

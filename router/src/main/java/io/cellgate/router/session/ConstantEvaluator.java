@@ -2,35 +2,98 @@ package io.cellgate.router.session;
 
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.Expression;
+import io.cellgate.sql.ast.SessionStatement.NamesSetting;
+import io.cellgate.sql.ast.SessionStatement.Setting;
+import io.cellgate.sql.ast.SessionStatement.SystemVariableSetting;
+import io.cellgate.sql.ast.SessionStatement.UserVariableSetting;
 import io.cellgate.sql.expression.Binder;
+import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.Constant;
+import io.cellgate.sql.expression.ParameterInference;
 import io.cellgate.sql.expression.ParameterSignature;
 import io.cellgate.sql.expression.Scope;
 import io.cellgate.sql.expression.SessionValue;
 import io.cellgate.sql.type.Collation;
 import io.cellgate.sql.type.Row;
 import io.cellgate.sql.type.SqlType;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates the expressions of SET and KILL, which can use variables but no table. */
 public final class ConstantEvaluator implements Scope {
   private final SessionState state;
-  private final @Nullable Object[] parameters;
+  private final @Nullable ParameterInference inference;
+  private final IntFunction<BoundExpression> getParameter;
+  private final @Nullable Object[] values;
 
-  public ConstantEvaluator(SessionState state, @Nullable Object[] parameters) {
+  private ConstantEvaluator(
+      SessionState state,
+      @Nullable ParameterInference inference,
+      IntFunction<BoundExpression> getParameter,
+      @Nullable Object[] values) {
     this.state = state;
-    this.parameters = parameters;
+    this.inference = inference;
+    this.getParameter = getParameter;
+    this.values = values;
+  }
+
+  /** Each of {@code parameters} has the type of its value. */
+  ConstantEvaluator(SessionState state, @Nullable Object[] parameters) {
+    this(
+        state,
+        null,
+        index -> createConstant(ParameterSignature.toValue(parameters[index])),
+        parameters);
+  }
+
+  /**
+   * Returns an evaluator for the values of {@code settings}, whose parameters have derived types.
+   */
+  public static ConstantEvaluator bindParameters(
+      List<Setting> settings, @Nullable Object[] parameters, SessionState state) {
+    ParameterSignature.Binding binding =
+        deriveSignature(settings, parameters.length, state).bindValues(parameters);
+    return new ConstantEvaluator(state, null, binding.expressions()::get, binding.values());
+  }
+
+  /** A parameter outside the values of {@code settings} is a string. */
+  static ParameterSignature deriveSignature(
+      List<Setting> settings, int parameterCount, SessionState state) {
+    ParameterInference inference = new ParameterInference(parameterCount);
+    if (parameterCount > 0) {
+      Binder binder =
+          new Binder(new ConstantEvaluator(state, inference, inference::getSlot, new Object[0]));
+      settings.stream()
+          .flatMap(ConstantEvaluator::getValues)
+          .filter(value -> !(value instanceof Expression.Default))
+          .forEach(binder::bind);
+    }
+    return inference.createSignature();
+  }
+
+  private static Stream<Expression> getValues(Setting setting) {
+    return switch (setting) {
+      case UserVariableSetting user -> Stream.of(user.value());
+      case SystemVariableSetting system -> Stream.of(system.value());
+      case NamesSetting _ -> Stream.empty();
+    };
   }
 
   public @Nullable Object evaluate(Expression expression) {
-    return new Binder(this).bind(expression).evaluate(Row.EMPTY, parameters);
+    return new Binder(this).bind(expression).evaluate(Row.EMPTY, values);
   }
 
   @Override
-  public @Nullable Constant resolve(Expression node) {
+  public @Nullable ParameterInference getParameterInference() {
+    return inference;
+  }
+
+  @Override
+  public @Nullable BoundExpression resolve(Expression node) {
     return switch (node) {
-      case Expression.Parameter(int index) ->
-          createConstant(ParameterSignature.toValue(parameters[index]));
+      case Expression.Parameter(int index) -> getParameter.apply(index);
       case Expression.SystemVariable _, Expression.UserVariable _ ->
           createConstant(state.readVariable(node));
       case Expression.Column column ->

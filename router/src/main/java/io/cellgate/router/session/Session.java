@@ -7,8 +7,8 @@ import io.cellgate.mysql.ClientCharacterSet;
 import io.cellgate.mysql.CommandHandler;
 import io.cellgate.mysql.MysqlConnection;
 import io.cellgate.mysql.PreparedStatement;
-import io.cellgate.mysql.ResultColumns;
 import io.cellgate.mysql.StateChange;
+import io.cellgate.mysql.StatementDescription;
 import io.cellgate.mysql.StatusFlags;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.AccessLevel;
@@ -118,16 +118,16 @@ final class Session implements CommandHandler {
 
   @Override
   public void prepareStatement(
-      byte[] payload, int offset, BiConsumer<PreparedStatement, ResultColumns> onPrepared) {
+      byte[] payload, int offset, BiConsumer<PreparedStatement, StatementDescription> onPrepared) {
     checkCharacterSet(payload, offset, payload.length);
     state.setPreparedCollation(null);
     byte[] text = Arrays.copyOfRange(payload, offset, payload.length);
     StatementTemplate template = server.statements.getPreparedTemplate(text, state.getDatabase());
     describeColumns(
         template,
-        columns -> {
+        description -> {
           state.diagnostics.finishStatement(state.diagnostics.getRowCount(), true);
-          onPrepared.accept(new Prepared(text, template), columns);
+          onPrepared.accept(new Prepared(text, template), description);
         });
   }
 
@@ -142,7 +142,7 @@ final class Session implements CommandHandler {
     ParsedStatement select = Parser.parse("SELECT * FROM `" + table.replace("`", "``") + "`");
     describeColumns(
         new StatementTemplate(select, state.getDatabase()),
-        connection.getResponses()::writeFieldList);
+        description -> connection.getResponses().writeFieldList(description.columns()));
   }
 
   @Override
@@ -314,8 +314,8 @@ final class Session implements CommandHandler {
     dispatcher.execute(template, parameters, normalized.getPositionToken());
   }
 
-  /** Plans {@code template} without parameter values, only to validate it and get its columns. */
-  private void describeColumns(StatementTemplate template, Consumer<ResultColumns> respond) {
+  /** Plans {@code template} without parameter values, only to validate and describe it. */
+  private void describeColumns(StatementTemplate template, Consumer<StatementDescription> respond) {
     Statement statement = template.getStatement();
     if (AccessControl.needsAccountsAtToken(statement, state)) {
       transaction.catalogChecks.readAccountsAtToken(
@@ -325,7 +325,7 @@ final class Session implements CommandHandler {
     AccessControl.checkStatement(statement, state);
     AccessControl.checkAccessMode(statement, state);
     if (statement instanceof SessionStatement || statement instanceof DdlStatement) {
-      respond.accept(ResultColumns.NONE);
+      respond.accept(template.describeWithoutPlan(state));
       return;
     }
     transaction.catalogChecks.readCatalogToPrepare(
@@ -333,12 +333,11 @@ final class Session implements CommandHandler {
   }
 
   private void planColumns(
-      StatementTemplate template, Catalog catalog, Consumer<ResultColumns> respond) {
+      StatementTemplate template, Catalog catalog, Consumer<StatementDescription> respond) {
 
-    ResultColumns columns;
+    StatementDescription description;
     try {
-      columns =
-          template.getPlan(catalog, new Object[template.getParameterCount()], state).columns();
+      description = template.describeStatement(catalog, state);
     } catch (DatabaseException e) {
       if (!CatalogChecks.dependsOnCatalog(template.getStatement())) {
         throw e;
@@ -355,7 +354,7 @@ final class Session implements CommandHandler {
           }));
       return;
     }
-    respond.accept(columns);
+    respond.accept(description);
   }
 
   /** Keeps only the text strongly, so that the statement cache bounds the memory of all plans. */

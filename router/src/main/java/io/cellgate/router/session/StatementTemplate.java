@@ -1,9 +1,12 @@
 package io.cellgate.router.session;
 
 import io.cellgate.mysql.ResultColumns;
+import io.cellgate.mysql.StatementDescription;
+import io.cellgate.sql.ast.SessionStatement;
 import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.expression.BoundExpression;
+import io.cellgate.sql.expression.ParameterInference;
 import io.cellgate.sql.expression.ParameterSignature;
 import io.cellgate.sql.expression.ParameterSlot;
 import io.cellgate.sql.metadata.MetadataQueries;
@@ -52,7 +55,8 @@ final class StatementTemplate {
   /** A plan, and the parameter values converted to its types. */
   record BoundPlan(CompiledPlan compiled, @Nullable Object[] values) {}
 
-  private record CachedSignature(ParameterSignature signature, long catalogGeneration) {}
+  private record CachedSignature(
+      ParameterSignature signature, long catalogGeneration, Collation connectionCollation) {}
 
   private final ParsedStatement parsed;
   private final @Nullable String database;
@@ -61,7 +65,8 @@ final class StatementTemplate {
   /** Whether the parameters are literals, which have their own types, instead of placeholders. */
   private final boolean isNormalized;
 
-  private volatile @Nullable CachedSignature cachedSignature;
+  /** One for each connection collation. The list is replaced, never modified. */
+  private volatile List<CachedSignature> signatures = List.of();
 
   /** Newest first. The list is replaced, never modified. */
   private volatile List<CompiledPlan> plans = List.of();
@@ -109,8 +114,26 @@ final class StatementTemplate {
     return isMetadataQuery || getStatement() instanceof Statement.Explain;
   }
 
-  CompiledPlan getPlan(Catalog catalog, @Nullable Object[] parameters, SessionState state) {
-    return bindPlan(catalog, parameters, state).compiled();
+  /** Validates and describes the statement by planning it with NULL for every parameter. */
+  StatementDescription describeStatement(Catalog catalog, SessionState state) {
+    int parameterCount = getParameterCount();
+    ResultColumns columns =
+        bindPlan(catalog, new Object[parameterCount], state).compiled().columns();
+    return new StatementDescription(
+        parameterCount == 0
+            ? ResultColumns.NONE
+            : WireColumns.describeParameters(getSignature(catalog, parameterCount, state)),
+        columns);
+  }
+
+  /** Describes a statement that the session or the catalog runs. */
+  StatementDescription describeWithoutPlan(SessionState state) {
+    List<SessionStatement.Setting> settings =
+        getStatement() instanceof SessionStatement.SetVariables set ? set.settings() : List.of();
+    return new StatementDescription(
+        WireColumns.describeParameters(
+            ConstantEvaluator.deriveSignature(settings, getParameterCount(), state)),
+        ResultColumns.NONE);
   }
 
   BoundPlan bindPlan(Catalog catalog, @Nullable Object[] parameters, SessionState state) {
@@ -153,17 +176,29 @@ final class StatementTemplate {
   }
 
   private ParameterSignature getSignature(Catalog catalog, int parameterCount, SessionState state) {
-    CachedSignature cached = cachedSignature;
-    if (cached == null || cached.catalogGeneration() != catalog.getGeneration()) {
-      PlanContext context =
-          createContext(catalog, ParameterSlot.ofValues(new Object[parameterCount]), state);
-      cached =
-          new CachedSignature(
-              Planner.deriveSignature(rewriteStatement(catalog, state), context),
-              catalog.getGeneration());
-      cachedSignature = cached;
+    long generation = catalog.getGeneration();
+    Collation collation = state.getStatementCollation();
+    List<CachedSignature> cachedSignatures = signatures;
+    for (CachedSignature cached : cachedSignatures) {
+      if (cached.catalogGeneration() == generation && cached.connectionCollation() == collation) {
+        return cached.signature();
+      }
     }
-    return cached.signature();
+    PlanContext context =
+        createContext(catalog, ParameterSlot.ofValues(new Object[parameterCount]), state);
+    ParameterInference inference = new ParameterInference(parameterCount);
+    Plan plan = Planner.inferParameters(rewriteStatement(catalog, state), context, inference);
+    ParameterSignature signature = inference.createSignature();
+    // A parameter can take its type from a variable of this connection.
+    if (plan.isCacheable()) {
+      signatures =
+          Stream.concat(
+                  Stream.of(new CachedSignature(signature, generation, collation)),
+                  cachedSignatures.stream()
+                      .filter(cached -> cached.connectionCollation() != collation))
+              .toList();
+    }
+    return signature;
   }
 
   private CompiledPlan createPlan(

@@ -2,6 +2,8 @@ package io.cellgate.router.session;
 
 import io.cellgate.mysql.ColumnDefinition;
 import io.cellgate.mysql.FieldType;
+import io.cellgate.mysql.ResultColumns;
+import io.cellgate.sql.expression.ParameterSignature;
 import io.cellgate.sql.plan.ResultColumn;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.SqlType;
@@ -18,6 +20,26 @@ final class WireColumns {
 
   static List<ColumnDefinition> describeColumns(List<ResultColumn> columns) {
     return columns.stream().map(WireColumns::describeColumn).toList();
+  }
+
+  static ResultColumns describeParameters(ParameterSignature signature) {
+    return new ResultColumns(
+        signature.getDescribedTypes().stream().map(WireColumns::describeParameter).toList());
+  }
+
+  private static ColumnDefinition describeParameter(SqlType type) {
+    ColumnDefinition column = describeColumn(new ResultColumn("?", type, true, null));
+    return new ColumnDefinition(
+        "",
+        "",
+        "",
+        column.name(),
+        "",
+        column.collationId(),
+        column.length(),
+        column.type() == FieldType.BLOB ? FieldType.LONG_BLOB : column.type(),
+        column.flags() & ~ColumnDefinition.BLOB_FLAG,
+        column.decimals());
   }
 
   private static ColumnDefinition describeColumn(ResultColumn column) {
@@ -76,8 +98,8 @@ final class WireColumns {
       case BIGINT -> type.length() > 0 ? type.length() : 20;
       case BIT -> type.getBitCount();
       case DECIMAL -> type.length() + pointLength + signLength;
-      case FLOAT -> 12;
-      case DOUBLE -> 22;
+      case FLOAT -> type.length() > 0 ? type.length() : 12;
+      case DOUBLE -> type.length() > 0 ? type.length() : 22;
       case CHAR, VARCHAR, TEXT, JSON -> (long) MAX_BYTES_PER_CHARACTER * type.length();
       case ENUM ->
           (long) MAX_BYTES_PER_CHARACTER

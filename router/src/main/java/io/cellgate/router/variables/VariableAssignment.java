@@ -50,7 +50,7 @@ public final class VariableAssignment {
   }
 
   public void setVariables(List<Setting> settings, @Nullable Object[] parameters) {
-    ConstantEvaluator evaluator = new ConstantEvaluator(state, parameters);
+    ConstantEvaluator evaluator = ConstantEvaluator.bindParameters(settings, parameters, state);
     for (Setting setting : settings) {
       switch (setting) {
         case UserVariableSetting(String name, Expression value) ->

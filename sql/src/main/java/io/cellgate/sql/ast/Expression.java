@@ -65,7 +65,11 @@ public sealed interface Expression
   record When(Expression condition, Expression result) {}
 
   /** CAST, CONVERT, {@code BINARY x} and typed literals such as {@code DATE '2024-01-31'}. */
-  record Cast(Expression operand, TypeName type) implements Expression {}
+  record Cast(Expression operand, TypeName type, boolean isLiteral) implements Expression {
+    public Cast(Expression operand, TypeName type) {
+      this(operand, type, false);
+    }
+  }
 
   record Collate(Expression operand, String collation) implements Expression {}
 

@@ -19,6 +19,11 @@ public record Aggregate(
   /** MySQL gives a sum this many more digits than its argument. */
   private static final int SUM_DIGIT_INCREMENT = 22;
 
+  /** The type of MIN and MAX of a FLOAT. No column has it. */
+  static final SqlType FLOAT_EXTREME = SqlType.of(TypeKind.FLOAT, 23, 0);
+
+  private static final SqlType COUNT_TYPE = IntegerDigits.createType(20);
+
   Aggregate(AggregateFunction function, boolean distinct, BoundExpression argument) {
     this(function, distinct, argument, false);
   }
@@ -61,7 +66,7 @@ public record Aggregate(
         type.scale()
             + (function == AggregateFunction.AVG ? Arithmetic.DIVISION_SCALE_INCREMENT : 0);
     return switch (function) {
-      case COUNT -> SqlType.BIGINT;
+      case COUNT -> COUNT_TYPE;
       case SUM, AVG ->
           type.getFamily().isExactNumber()
               ? getDecimalType(scale, function == AggregateFunction.SUM ? SUM_DIGIT_INCREMENT : 0)
@@ -69,6 +74,9 @@ public record Aggregate(
       case MIN, MAX ->
           switch (type.kind()) {
             case DECIMAL -> getDecimalType(scale, 0);
+            case BIGINT ->
+                type.unsigned() ? type : IntegerDigits.createType(IntegerDigits.count(argument));
+            case FLOAT -> FLOAT_EXTREME;
             case TINYINT -> SqlType.ofInteger(TypeKind.TINYINT, type.unsigned());
             case ENUM -> SqlType.ofString(type.collation());
             default -> type;

@@ -70,6 +70,12 @@ final class ArgumentTypes {
         "LEFT|RIGHT|SUBSTR(ING)?|MID|[LR]PAD|REVERSE|CHAR(ACTER)?_LENGTH|LOCATE|INSTR|UPPER|LOWER|[UL]CASE");
   }
 
+  /** Returns whether a parameter of the function can be a time, a date or the text of either. */
+  static boolean acceptsAnyTime(String functionName) {
+    DateField field = DateField.find(functionName);
+    return functionName.equals("TIMEDIFF") || (field != null && field.isTimeField());
+  }
+
   private static SqlType getFieldType(@Nullable DateField field) {
     return field == null || field.isTimeField() ? SqlType.STRING : DATETIME;
   }

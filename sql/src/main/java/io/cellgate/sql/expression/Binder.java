@@ -178,13 +178,9 @@ public final class Binder {
           bindLogic(Operator.valueOf(unary.operator().name()), List.of(unary.operand()));
       case IS_NULL -> Call.of(Operator.IS_NULL, SqlType.TRUTH_VALUE, bind(unary.operand()));
       case NEGATE -> arithmetic.bindNegation(bind(unary.operand()));
-      case BIT_NOT -> {
-        BoundExpression operand = bindWithActualType(unary.operand(), SqlType.BIGINT);
-        // MySQL derives a binary string, and NULL does not change that type.
-        yield operand instanceof ParameterSlot && operand.type().kind() == TypeKind.NULL
-            ? new Constant(null, SqlType.BYTES)
-            : arithmetic.bindBitOperator(Operator.BIT_XOR, operand, Constant.of(-1L));
-      }
+      case BIT_NOT ->
+          arithmetic.bindBitOperator(
+              Operator.BIT_XOR, bind(unary.operand()), ArithmeticBinder.ALL_BITS);
     };
   }
 
@@ -195,17 +191,8 @@ public final class Binder {
           comparisons.bindRowComparison(operator, bindRow(binary.left()), bindRow(binary.right()));
       case ADD, SUBTRACT, MULTIPLY, DIVIDE, INTEGER_DIVIDE, MODULO ->
           arithmetic.bindArithmetic(operator, bind(binary.left()), bind(binary.right()));
-      // A string parameter makes these operations on bytes, so it must not be read as a number.
-      case SHIFT_LEFT, SHIFT_RIGHT ->
-          arithmetic.bindBitOperator(
-              operator, bindWithActualType(binary.left(), SqlType.BIGINT), bind(binary.right()));
-      case BIT_AND, BIT_OR, BIT_XOR ->
-          arithmetic.bindBitOperator(
-              operator,
-              binary.right() instanceof Expression.Parameter
-                  ? bindWithActualType(binary.left(), SqlType.BIGINT)
-                  : bind(binary.left()),
-              bind(binary.right()));
+      case SHIFT_LEFT, SHIFT_RIGHT, BIT_AND, BIT_OR, BIT_XOR ->
+          arithmetic.bindBitOperator(operator, bind(binary.left()), bind(binary.right()));
       case XOR -> bindLogic(operator, List.of(binary.left(), binary.right()));
     };
   }
@@ -266,7 +253,14 @@ public final class Binder {
     if (inference != null && node instanceof Expression.Parameter parameter) {
       inference.inheritType(parameter);
     }
-    expectType(node, type);
+    if (inference != null
+        && type.kind() == TypeKind.TIME
+        && !(node instanceof Expression.Parameter)
+        && inference.isUntyped(node)) {
+      // MySQL reads these parameters as dates.
+      throw SqlError.unsupported("CAST of a choice among parameters to TIME; cast each parameter");
+    }
+    expectType(node, type.kind() == TypeKind.BIGINT ? SqlType.BIGINT : type);
     BoundExpression operand = bind(node);
     Coercions.checkConvertible(operand.type(), type);
     if (isString) {

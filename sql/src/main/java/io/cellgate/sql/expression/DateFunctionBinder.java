@@ -68,7 +68,7 @@ final class DateFunctionBinder {
               coercions.toDate(arguments.get(2)));
       case "DATEDIFF" ->
           Call.of(
-              Operator.TIMESTAMPDIFF,
+              Operator.DATEDIFF,
               SqlType.BIGINT,
               Constant.of(IntervalUnit.DAY.name()),
               coercions.convert(arguments.requireCount(2).get(1), SqlType.DATE),
@@ -126,7 +126,12 @@ final class DateFunctionBinder {
       throw SqlError.unsupported(
           "EXTRACT from " + value.type().kind() + "; add CAST(... AS DATETIME)");
     }
-    return bindField(getUnitName(arguments.get(0)), value);
+    String unitName = getUnitName(arguments.get(0));
+    Call field = bindField(unitName, value);
+    return unitName.equals("MICROSECOND")
+        ? new Call(
+            field.operator(), IntegerDigits.createType(SqlType.MAX_SECONDS_SCALE), field.operands())
+        : field;
   }
 
   private Call bindField(String fieldName, BoundExpression value) {

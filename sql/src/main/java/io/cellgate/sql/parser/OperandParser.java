@@ -180,7 +180,8 @@ final class OperandParser {
             List.of(),
             false,
             null,
-            null));
+            null),
+        true);
   }
 
   private Expression parseCall(String name) {

@@ -7,7 +7,6 @@ import io.cellgate.sql.ast.SessionStatement;
 import io.cellgate.sql.ast.ShowStatement;
 import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.expression.ParameterInference;
-import io.cellgate.sql.expression.ParameterSignature;
 import io.cellgate.sql.type.SqlType;
 import java.util.List;
 import java.util.stream.Stream;
@@ -26,11 +25,13 @@ public final class Planner {
     return createPlan(statement, new StatementBinder(context, null));
   }
 
-  /** Derives the parameter types of a prepared statement; those in {@code context} are unused. */
-  public static ParameterSignature deriveSignature(Statement statement, PlanContext context) {
-    ParameterInference inference = new ParameterInference(context.parameters().size());
-    createPlan(statement, new StatementBinder(context, inference));
-    return inference.createSignature();
+  /**
+   * Records the parameter types of a prepared statement in {@code inference}; those in {@code
+   * context} are unused. The returned plan must not run.
+   */
+  public static Plan inferParameters(
+      Statement statement, PlanContext context, ParameterInference inference) {
+    return createPlan(statement, new StatementBinder(context, inference));
   }
 
   private static Plan createPlan(Statement statement, StatementBinder binder) {

@@ -1,5 +1,7 @@
 package io.cellgate.sql.plan;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.ast.Expression.Column;
@@ -8,8 +10,13 @@ import io.cellgate.sql.ast.Select;
 import io.cellgate.sql.ast.TableName;
 import io.cellgate.sql.expression.Aggregate;
 import io.cellgate.sql.expression.BoundExpression;
+import io.cellgate.sql.expression.Call;
 import io.cellgate.sql.expression.ColumnSlot;
+import io.cellgate.sql.expression.Nullability;
+import io.cellgate.sql.expression.Operator;
+import io.cellgate.sql.expression.ResultTypes;
 import io.cellgate.sql.program.SortKey;
+import io.cellgate.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -31,6 +38,10 @@ final class SelectList {
   private final StatementBinder binder;
   private final List<String> names = new ArrayList<>();
   private final List<BoundExpression> outputs = new ArrayList<>();
+
+  /** The expression of each output, or null for a column of {@code *}. */
+  private final List<@Nullable Expression> outputSyntax = new ArrayList<>();
+
   private final List<Aggregate> aggregates = new ArrayList<>();
   private long repeatedNodeCount;
 
@@ -42,10 +53,12 @@ final class SelectList {
       switch (item) {
         case Select.AllColumns all ->
             expandAllColumns(all)
-                .forEach(column -> addOutput(column.getDefinition().name(), column.toExpression()));
+                .forEach(column ->
+                    addOutput(column.getDefinition().name(), null, column.toExpression()));
         case Select.Output output ->
             addOutput(
                 output.name(),
+                output.expression(),
                 binder.bind(
                     output.expression(), allowAggregates(scope.createResolver("field list"))));
       }
@@ -71,7 +84,7 @@ final class SelectList {
   /** {@code hasEmptyGroup} is whether the result has a row even if the tables have none. */
   List<ResultColumn> describeColumns(boolean hasEmptyGroup) {
     return IntStream.range(0, outputs.size())
-        .mapToObj(index -> describeColumn(names.get(index), outputs.get(index), hasEmptyGroup))
+        .mapToObj(index -> describeColumn(index, hasEmptyGroup))
         .toList();
   }
 
@@ -126,9 +139,10 @@ final class SelectList {
     return binder.bindCondition(condition, allowAggregates(resolver));
   }
 
-  private void addOutput(String name, BoundExpression expression) {
+  private void addOutput(String name, @Nullable Expression syntax, BoundExpression expression) {
     checkItemCount(outputs.size() + 1);
     names.add(name);
+    outputSyntax.add(syntax);
     outputs.add(expression);
   }
 
@@ -143,21 +157,43 @@ final class SelectList {
     return columns.stream().filter(BoundColumn::isVisible).toList();
   }
 
-  private ResultColumn describeColumn(String name, BoundExpression output, boolean hasEmptyGroup) {
+  private ResultColumn describeColumn(int index, boolean hasEmptyGroup) {
+    String name = names.get(index);
+    BoundExpression output = outputs.get(index);
     if (!(output instanceof ColumnSlot slot) || slot.slot() >= from.getSlotCount()) {
-      return new ResultColumn(name, output.type(), true, null);
+      Nullability nullability =
+          new Nullability(
+              reference -> hasEmptyGroup || isNullable(scope.getColumn(reference, "field list")));
+      return new ResultColumn(
+          name,
+          ResultTypes.describeType(output.mapColumns(this::expandExtreme)),
+          nullability.isNullable(requireNonNull(outputSyntax.get(index))),
+          null);
     }
     BoundTable table = from.getTables().get(from.findTableIndex(slot.slot()));
     BoundColumn column = new BoundColumn(table, slot.slot() - table.firstSlot());
     return new ResultColumn(
         name,
         output.type(),
-        hasEmptyGroup
-            || scope.tables().get(from.findTableIndex(slot.slot())).outer()
-            || column.getDefinition().nullable(),
+        hasEmptyGroup || isNullable(column),
         from.getInlineRows() == null
             ? new ResultColumn.Origin(table.getDefinition(), table.alias(), column.column())
             : null);
+  }
+
+  private boolean isNullable(BoundColumn column) {
+    return scope.tables().get(from.findTableIndex(column.table().firstSlot())).outer()
+        || column.getDefinition().nullable();
+  }
+
+  /** Returns the argument of MIN or MAX of strings, which has its length, or else {@code slot}. */
+  private BoundExpression expandExtreme(ColumnSlot slot) {
+    return slot.slot() < from.getSlotCount() || !slot.type().getFamily().isStringOrBytes()
+        ? slot
+        : Call.of(
+            Operator.CONVERT,
+            SqlType.ofString(slot.type().collation()),
+            aggregates.get(slot.slot() - from.getSlotCount()).argument());
   }
 
   /** Resolves a name to a table's column, and otherwise to a result column. */

@@ -55,7 +55,9 @@ final class StatementBinder {
 
   /** Binds LIMIT or OFFSET. */
   @Nullable BoundExpression bindRowCount(@Nullable Expression node) {
-    return node == null ? null : createBinder(_ -> null).bindWithActualType(node, SqlType.BIGINT);
+    return node == null
+        ? null
+        : createBinder(_ -> null).bindWithActualType(node, SqlType.UNSIGNED_BIGINT);
   }
 
   Plan createPlan(List<ResultColumn> columns, Plan.Access access, Operation operation) {
