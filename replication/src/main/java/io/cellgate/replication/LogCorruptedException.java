@@ -1,5 +1,9 @@
 package io.cellgate.replication;
 
+import io.cellgate.core.error.DiskErrors;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+
 /**
  * A log is corrupted, or contradicts its shard's history. It is thrown at start or on the event
  * loop. The process sets the affected data aside, and starts those replicas again empty.
@@ -15,6 +19,13 @@ public final class LogCorruptedException extends RuntimeException {
   public LogCorruptedException(int shard, String message) {
     super(message);
     this.shard = shard;
+  }
+
+  /** Returns {@code cause}, an error of the node's log, as corruption if it is a media error. */
+  public static RuntimeException translate(String message, IOException cause) {
+    return DiskErrors.isMediaError(cause)
+        ? new LogCorruptedException(message + ": " + cause)
+        : new UncheckedIOException(message, cause);
   }
 
   /** Returns the shard of the only affected replica, or -1 if all replicas are affected. */

@@ -2,15 +2,16 @@ package io.cellgate.storage;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.READ;
 import static java.util.Objects.requireNonNull;
 
+import io.cellgate.core.auth.PrivateFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -40,10 +41,17 @@ final class EngineDirectory {
 
   /** Returns the active generation, or nothing if no engine was ever completely created here. */
   OptionalLong readActiveGeneration() throws IOException {
-    if (!Files.exists(pointerFile)) {
+    String pointer;
+    try {
+      pointer = Files.readString(pointerFile, ISO_8859_1);
+    } catch (NoSuchFileException e) {
+      // Only an import creates a later generation, and by then the pointer exists.
+      if (!listGenerationsExcept(0).isEmpty()) {
+        throw new EngineCorruptedException(pointerFile + " is missing", e);
+      }
       return OptionalLong.empty();
     }
-    Matcher matcher = POINTER_PATTERN.matcher(Files.readString(pointerFile, ISO_8859_1));
+    Matcher matcher = POINTER_PATTERN.matcher(pointer);
     boolean hasVersion = matcher.lookingAt();
     if (hasVersion && !matcher.group(1).equals(FORMAT_VERSION)) {
       throw new IllegalStateException(
@@ -57,13 +65,22 @@ final class EngineDirectory {
   }
 
   /** RocksDB itself would report these files' loss as an I/O error, or create an empty state. */
-  void requireManifest(long generation) throws IOException {
-    Path path = getGenerationPath(generation);
+  static void requireManifest(Path path) throws IOException {
     Path current = path.resolve("CURRENT");
-    String manifest = Files.exists(current) ? Files.readString(current, ISO_8859_1).strip() : "";
-    if (!manifest.matches("MANIFEST-\\d+") || !Files.exists(path.resolve(manifest))) {
-      throw new EngineCorruptedException(current + " is missing or names no manifest", null);
+    try {
+      String manifest = Files.readString(current, ISO_8859_1).strip();
+      if (!manifest.matches("MANIFEST-\\d+")) {
+        throw new EngineCorruptedException(current + " names no manifest", null);
+      }
+      requireFile(path.resolve(manifest));
+    } catch (NoSuchFileException e) {
+      throw new EngineCorruptedException(e.getFile() + " is missing", e);
     }
+  }
+
+  /** Unlike {@link Files#exists}, tells a {@link NoSuchFileException} from any other error. */
+  static void requireFile(Path file) throws IOException {
+    file.getFileSystem().provider().checkAccess(file);
   }
 
   void writeActiveGeneration(long generation) throws IOException {
@@ -76,10 +93,10 @@ final class EngineDirectory {
     Path parent = requireNonNull(file.getParent());
     Path temporaryFile = parent.resolve(file.getFileName() + ".tmp");
     Files.write(temporaryFile, content);
-    sync(temporaryFile);
-    sync(parent);
+    PrivateFiles.syncPath(temporaryFile);
+    PrivateFiles.syncPath(parent);
     Files.move(temporaryFile, file, ATOMIC_MOVE);
-    sync(parent);
+    PrivateFiles.syncPath(parent);
   }
 
   long getFreeBytes() {
@@ -88,17 +105,21 @@ final class EngineDirectory {
 
   /** Removes what a crash left of unfinished imports and replaced generations. */
   void deleteGenerationsExcept(long generation) throws IOException {
+    listGenerationsExcept(generation).forEach(EngineDirectory::deleteTree);
+  }
+
+  private List<Path> listGenerationsExcept(long generation) throws IOException {
     try (Stream<Path> children = Files.list(root)) {
-      children
+      return children
           .filter(child -> child.getFileName().toString().startsWith(GENERATION_PREFIX))
           .filter(child -> !child.equals(getGenerationPath(generation)))
-          .forEach(EngineDirectory::deleteTree);
+          .toList();
     }
   }
 
   /** Deletes {@code directory} and its contents, if it exists. */
   static void deleteTree(Path directory) {
-    if (!Files.exists(directory)) {
+    if (Files.notExists(directory)) {
       return;
     }
     try (Stream<Path> paths = Files.walk(directory)) {
@@ -107,12 +128,6 @@ final class EngineDirectory {
       }
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot delete " + directory, e);
-    }
-  }
-
-  static void sync(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path, READ)) {
-      channel.force(true);
     }
   }
 }

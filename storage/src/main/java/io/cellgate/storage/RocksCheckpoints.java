@@ -2,6 +2,7 @@ package io.cellgate.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import io.cellgate.core.auth.PrivateFiles;
 import io.cellgate.core.shard.KeyRange;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -83,23 +84,37 @@ final class RocksCheckpoints implements AutoCloseable {
     }
   }
 
-  /** Opens the complete checkpoints, and deletes those that are incomplete or corrupted. */
+  /**
+   * Opens the complete checkpoints, and deletes those that are incomplete or corrupted. Any other
+   * error is thrown, and deletes nothing.
+   */
   void openStored() throws IOException {
-    if (!Files.exists(root)) {
+    if (Files.notExists(root)) {
       return;
     }
     for (Path path : listFiles(root)) {
+      if (Files.isRegularFile(path)) {
+        continue;
+      }
       try {
         var _ =
-            new RocksCheckpoint(
-                path,
-                Files.readAllBytes(path.resolve(DESCRIPTION_FILE)),
-                resources.createCheckpointOptions());
-      } catch (IOException | UncheckedIOException | EngineCorruptedException e) {
+            new RocksCheckpoint(path, readDescription(path), resources.createCheckpointOptions());
+      } catch (EngineCorruptedException e) {
         LOGGER.warn(
             "Deleting the checkpoint {}, which is incomplete or corrupted: {}", path, e.toString());
         EngineDirectory.deleteTree(path);
       }
+    }
+  }
+
+  private static byte[] readDescription(Path path) {
+    try {
+      EngineDirectory.requireManifest(path);
+      return Files.readAllBytes(path.resolve(DESCRIPTION_FILE));
+    } catch (NoSuchFileException e) {
+      throw new EngineCorruptedException(e.getFile() + " is missing", e);
+    } catch (IOException e) {
+      throw EngineErrors.translate("Cannot open the checkpoint " + path + ": " + e, e);
     }
   }
 
@@ -142,8 +157,8 @@ final class RocksCheckpoints implements AutoCloseable {
       state.flush();
       try {
         EngineDirectory.writeAtomically(path.resolve(DESCRIPTION_FILE), newDescription);
-        EngineDirectory.sync(root);
-        EngineDirectory.sync(requireNonNull(root.getParent()));
+        PrivateFiles.syncPath(root);
+        PrivateFiles.syncPath(requireNonNull(root.getParent()));
       } catch (IOException e) {
         throw new UncheckedIOException("Cannot complete the checkpoint " + path, e);
       }

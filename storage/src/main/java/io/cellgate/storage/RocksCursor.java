@@ -94,7 +94,7 @@ final class RocksCursor implements Cursor {
         return true;
       }
       finished = true;
-      throw database.translateReadError(e);
+      throw database.translate(e);
     }
   }
 

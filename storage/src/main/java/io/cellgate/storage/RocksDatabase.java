@@ -4,13 +4,14 @@ import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.shard.KeyValueReader;
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Options;
 import org.rocksdb.Range;
@@ -54,6 +55,29 @@ final class RocksDatabase implements KeyValueReader {
       options.close();
       throw translate(e);
     }
+    try {
+      requireTableFiles();
+    } catch (RuntimeException e) {
+      closeDatabase();
+      throw e;
+    }
+  }
+
+  /** RocksDB itself checks only the few tables that it opens in advance. */
+  private void requireTableFiles() {
+    try {
+      database.disableFileDeletions();
+      for (LiveFileMetaData file : database.getLiveFilesMetaData()) {
+        EngineDirectory.requireFile(Path.of(file.path(), file.fileName()));
+      }
+      database.enableFileDeletions();
+    } catch (NoSuchFileException e) {
+      throw new EngineCorruptedException(e.getFile() + " is missing", e);
+    } catch (IOException e) {
+      throw EngineErrors.translate("Cannot check the table files in " + path, e);
+    } catch (RocksDBException e) {
+      throw translate(e);
+    }
   }
 
   @Override
@@ -61,7 +85,7 @@ final class RocksDatabase implements KeyValueReader {
     try {
       return database.get(key);
     } catch (RocksDBException e) {
-      throw translateReadError(e);
+      throw translate(e);
     }
   }
 
@@ -180,7 +204,7 @@ final class RocksDatabase implements KeyValueReader {
             try {
               return database.get(readOptions, key);
             } catch (RocksDBException e) {
-              throw translateReadError(e);
+              throw translate(e);
             }
           }
 
@@ -246,16 +270,7 @@ final class RocksDatabase implements KeyValueReader {
     }
   }
 
-  /** A table file never changes, so whatever fails a read of one means that the file is lost. */
-  EngineCorruptedException translateReadError(RocksDBException cause) {
-    return new EngineCorruptedException("RocksDB in " + path + ": " + cause.getMessage(), cause);
-  }
-
-  private RuntimeException translate(RocksDBException cause) {
-    String message = "RocksDB in " + path + ": " + cause.getMessage();
-    Status status = cause.getStatus();
-    return status != null && status.getCode() == Status.Code.Corruption
-        ? new EngineCorruptedException(message, cause)
-        : new UncheckedIOException(message, new IOException(cause));
+  RuntimeException translate(RocksDBException cause) {
+    return EngineErrors.translate(path, cause);
   }
 }

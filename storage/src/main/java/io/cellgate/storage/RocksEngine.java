@@ -1,10 +1,10 @@
 package io.cellgate.storage;
 
+import io.cellgate.core.auth.PrivateFiles;
 import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.KeyRange;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalLong;
@@ -54,13 +54,13 @@ public final class RocksEngine implements Engine {
   public static RocksEngine open(Path root, EngineResources resources) {
     RocksEngine engine = new RocksEngine(root, resources);
     try {
-      Files.createDirectories(root);
+      PrivateFiles.createDirectories(root);
       engine.openActiveGeneration();
       engine.checkpoints.openStored();
       return engine;
     } catch (IOException e) {
       engine.close();
-      throw new UncheckedIOException("Cannot open the engine in " + root, e);
+      throw EngineErrors.translate("Cannot open the engine in " + root + ": " + e, e);
     } catch (RuntimeException e) {
       engine.close();
       throw e;
@@ -81,7 +81,7 @@ public final class RocksEngine implements Engine {
     OptionalLong stored = directory.readActiveGeneration();
     lastGeneration = stored.orElse(0);
     if (stored.isPresent()) {
-      directory.requireManifest(lastGeneration);
+      EngineDirectory.requireManifest(directory.getGenerationPath(lastGeneration));
     }
     // Opening takes RocksDB's file lock, so a second process deletes nothing below.
     active = openGeneration(lastGeneration, resources.createEngineOptions());

@@ -3,6 +3,7 @@ package io.cellgate.core.auth;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
@@ -16,12 +17,22 @@ import java.util.Set;
 public final class PrivateFiles {
   private PrivateFiles() {}
 
-  /** Creates {@code directory} and its missing parents with mode 700. */
+  /** Durably creates {@code directory} and its missing parents with mode 700. */
   public static void createDirectories(Path directory) throws IOException {
-    if (!Files.isDirectory(directory)) {
+    Path parent = directory.toAbsolutePath().getParent();
+    if (parent != null && !Files.isDirectory(directory)) {
+      createDirectories(parent);
       Files.createDirectories(
           directory,
           PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+      syncPath(parent);
+    }
+  }
+
+  /** Makes the content of a file, or the entries of a directory, durable. */
+  public static void syncPath(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+      channel.force(true);
     }
   }
 

@@ -175,8 +175,10 @@ public final class SnapshotReads {
         () -> {
           try {
             return Optional.of(read.apply(checkpoint));
-          } catch (EngineCorruptedException | UncheckedIOException _) {
+          } catch (EngineCorruptedException _) {
             return Optional.empty();
+          } catch (UncheckedIOException e) {
+            return Optional.of(ProgramRunner.refuseRead(context.spec().shard(), e));
           }
         },
         reply -> {

@@ -12,6 +12,7 @@ import io.cellgate.core.shard.SplittableProgram;
 import io.cellgate.node.state.Suspension;
 import io.cellgate.storage.EngineCorruptedException;
 import io.cellgate.transport.protocol.Reply;
+import java.io.UncheckedIOException;
 import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -47,11 +48,23 @@ public final class ProgramRunner {
       return new Reply.Failed(e);
     } catch (Suspension | EngineCorruptedException e) {
       throw e;
+    } catch (UncheckedIOException e) {
+      return refuseRead(work.shard(), e);
     } catch (RuntimeException e) {
       LOGGER.error("A shard program failed", e);
       return new Reply.Failed(
           ClusterError.INTERNAL, "Internal error on shard " + work.shard() + ": " + e);
     }
+  }
+
+  /**
+   * Reports an I/O error that leaves the files intact, so that the router tries another replica.
+   */
+  public static Reply refuseRead(int shard, UncheckedIOException cause) {
+    LOGGER.warn("Refusing a read of shard {}: {}", shard, cause.getMessage());
+    return new Reply.Failed(
+        ClusterError.OVERLOADED,
+        "Refused: a replica of shard " + shard + " cannot read its files; see its node's log");
   }
 
   /** Returns the program of {@code work}, or null if it cannot be split. */

@@ -1,5 +1,6 @@
 package io.cellgate.replication.disk;
 
+import io.cellgate.core.auth.PrivateFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -20,22 +21,7 @@ public final class FileSystemDisk implements Disk {
   /** Opens {@code directory}, durably creating it and its parents if needed. */
   public FileSystemDisk(Path directory) throws IOException {
     this.directory = directory.toAbsolutePath();
-    createDirectory(this.directory);
-  }
-
-  private static void createDirectory(Path directory) throws IOException {
-    Path parent = directory.getParent();
-    if (parent != null && !Files.isDirectory(directory)) {
-      createDirectory(parent);
-      Files.createDirectories(directory);
-      syncPath(parent);
-    }
-  }
-
-  private static void syncPath(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
-      channel.force(true);
-    }
+    PrivateFiles.createDirectories(this.directory);
   }
 
   @Override
@@ -62,7 +48,7 @@ public final class FileSystemDisk implements Disk {
 
   @Override
   public void syncDirectory() throws IOException {
-    syncPath(directory);
+    PrivateFiles.syncPath(directory);
   }
 
   private record ChannelFile(FileChannel channel) implements DiskFile {

@@ -1,12 +1,12 @@
 package io.cellgate.replication.log;
 
+import io.cellgate.core.error.DiskErrors;
 import io.cellgate.core.runtime.Counters;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.replication.EntryId;
+import io.cellgate.replication.LogCorruptedException;
 import io.cellgate.replication.LogEntry;
-import io.cellgate.replication.disk.DiskErrors;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -215,7 +215,7 @@ final class LogPurger {
         results.add(files.read(task.extents()));
       }
     } catch (IOException error) {
-      throw new UncheckedIOException("cannot read the oldest log segment", error);
+      throw LogCorruptedException.translate("cannot read the oldest log segment", error);
     }
     return results;
   }
@@ -246,7 +246,8 @@ final class LogPurger {
         },
         error -> {
           if (DiskErrors.isMediaError(error.orElse(null))) {
-            throw new UncheckedIOException("cannot delete a log segment", error.orElseThrow());
+            throw LogCorruptedException.translate(
+                "cannot delete a log segment", error.orElseThrow());
           }
           error.ifPresent(cause -> LOGGER.warn("Cannot delete a log segment", cause));
           // The next segment's deletion includes this one again.

@@ -1,9 +1,9 @@
 package io.cellgate.replication.log;
 
 import io.cellgate.replication.EntryId;
+import io.cellgate.replication.LogCorruptedException;
 import io.cellgate.replication.LogEntry;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -203,7 +203,7 @@ public final class LogStore {
     try {
       return files.read(extents);
     } catch (IOException error) {
-      throw new UncheckedIOException("cannot read log entry " + firstIndex, error);
+      throw LogCorruptedException.translate("cannot read log entry " + firstIndex, error);
     }
   }
 

@@ -2,10 +2,10 @@ package io.cellgate.replication.log;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.cellgate.core.error.DiskErrors;
 import io.cellgate.core.runtime.Counters;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.replication.LogCorruptedException;
-import io.cellgate.replication.disk.DiskErrors;
 import io.cellgate.replication.log.SegmentFiles.Frame;
 import java.io.IOException;
 import java.util.ArrayDeque;

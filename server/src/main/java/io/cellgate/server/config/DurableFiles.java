@@ -5,12 +5,10 @@ import static java.util.Objects.requireNonNull;
 import io.cellgate.core.auth.PrivateFiles;
 import io.cellgate.server.CommandException;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.Comparator;
 import java.util.stream.Stream;
 
@@ -25,9 +23,9 @@ public final class DurableFiles {
       // Temporary files are created with mode 600.
       Path temporaryFile = Files.createTempFile(directory, ".", ".tmp");
       Files.writeString(temporaryFile, text);
-      syncPath(temporaryFile);
+      PrivateFiles.syncPath(temporaryFile);
       Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-      syncPath(directory);
+      PrivateFiles.syncPath(directory);
     } catch (IOException e) {
       throw new CommandException("cannot write " + file + ": " + e, e);
     }
@@ -44,22 +42,16 @@ public final class DurableFiles {
 
   /** Deletes a file or directory tree if it exists. Symbolic links are not followed. */
   public static void deleteTree(Path root) {
-    if (!Files.exists(root, LinkOption.NOFOLLOW_LINKS)) {
+    if (Files.notExists(root, LinkOption.NOFOLLOW_LINKS)) {
       return;
     }
     try (Stream<Path> paths = Files.walk(root)) {
       for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
         Files.deleteIfExists(path);
       }
-      syncPath(requireNonNull(root.toAbsolutePath().getParent()));
+      PrivateFiles.syncPath(requireNonNull(root.toAbsolutePath().getParent()));
     } catch (IOException e) {
       throw new CommandException("cannot delete " + root + ": " + e, e);
-    }
-  }
-
-  private static void syncPath(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
-      channel.force(true);
     }
   }
 }

@@ -27,7 +27,8 @@ final class DamagedState {
     this.damagedDirectory = stateDirectory.resolveSibling("damaged");
     this.discardedDirectory = stateDirectory.resolveSibling("discarded");
     this.rebuiltMarker = stateDirectory.resolveSibling("damaged.rebuilt");
-    this.awaitingRebuild = Files.exists(damagedDirectory) && !Files.exists(rebuiltMarker);
+    // If either file cannot be examined, the earlier data is kept.
+    this.awaitingRebuild = !Files.notExists(damagedDirectory) && !Files.exists(rebuiltMarker);
   }
 
   /** Removes the state directory with one rename. */

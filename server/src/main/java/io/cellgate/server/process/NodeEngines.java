@@ -3,13 +3,14 @@ package io.cellgate.server.process;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.topology.ReplicaSpec;
-import io.cellgate.replication.disk.DiskErrors;
+import io.cellgate.server.CommandException;
 import io.cellgate.storage.Engine;
 import io.cellgate.storage.EngineCorruptedException;
 import io.cellgate.storage.EngineResources;
 import io.cellgate.storage.RocksEngine;
+import java.io.File;
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -30,12 +31,14 @@ final class NodeEngines implements AutoCloseable {
   private static final int OPEN_THREAD_COUNT = 16;
 
   private final Path stateDirectory;
+  private final long clusterId;
   private final List<ReplicaSpec> specs;
   private final EngineResources resources;
   private final Map<ReplicaSpec, Engine> engines = new ConcurrentHashMap<>();
   private final Map<ReplicaSpec, DamagedState> damagedStates = new ConcurrentHashMap<>();
 
-  NodeEngines(Path stateDirectory, List<ReplicaSpec> specs, long cacheBytes) {
+  NodeEngines(Path stateDirectory, long clusterId, List<ReplicaSpec> specs, long cacheBytes) {
+    this.clusterId = clusterId;
     this.stateDirectory = stateDirectory;
     this.specs = specs;
     this.resources = new EngineResources(cacheBytes, specs.size());
@@ -53,6 +56,7 @@ final class NodeEngines implements AutoCloseable {
 
   /** Opens all engines in parallel, and returns why those that are corrupted did not open. */
   Map<ReplicaSpec, RuntimeException> openAll() {
+    requireEnginesBesideLog();
     long startNanoTime = System.nanoTime();
     Map<ReplicaSpec, RuntimeException> corruptions = new ConcurrentHashMap<>();
     try (ExecutorService executor = Executors.newFixedThreadPool(OPEN_THREAD_COUNT)) {
@@ -70,19 +74,35 @@ final class NodeEngines implements AutoCloseable {
     return corruptions;
   }
 
+  /**
+   * Engines are created before the log, so a log without any means a volume that is not mounted.
+   * Rebuilding the replicas one by one would delete their entries from that log.
+   */
+  private void requireEnginesBesideLog() {
+    Path logDirectory = stateDirectory.resolve("log");
+    File[] segments = logDirectory.toFile().listFiles((_, name) -> name.endsWith(".log"));
+    if (specs.size() > 1
+        && segments != null
+        && segments.length > 0
+        && specs.stream().allMatch(spec -> Files.notExists(getDirectory(stateDirectory, spec)))) {
+      throw new CommandException(
+          "%s has a log, but no replica's engine. Mount or restore 'replicas' there; if it is lost, delete %s to rebuild this node from its peers"
+              .formatted(stateDirectory, logDirectory));
+    }
+  }
+
   private void tryOpen(ReplicaSpec spec, Map<ReplicaSpec, RuntimeException> corruptions) {
     try {
       open(spec);
-    } catch (EngineCorruptedException | UncheckedIOException e) {
-      if (e instanceof UncheckedIOException && !DiskErrors.isMediaError(e)) {
-        throw e;
-      }
+    } catch (EngineCorruptedException e) {
       corruptions.put(spec, e);
     }
   }
 
   private void open(ReplicaSpec spec) {
-    engines.put(spec, RocksEngine.open(getDirectory(stateDirectory, spec), resources));
+    Path directory = getDirectory(stateDirectory, spec);
+    new EngineOwner(clusterId, spec.shard()).claimDirectory(directory);
+    engines.put(spec, RocksEngine.open(directory, resources));
   }
 
   Engine getEngine(ReplicaSpec spec) {

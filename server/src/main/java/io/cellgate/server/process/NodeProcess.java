@@ -11,7 +11,6 @@ import io.cellgate.node.NodeLimits;
 import io.cellgate.replication.LogCorruptedException;
 import io.cellgate.replication.NodeReplication;
 import io.cellgate.replication.ReplicationOptions;
-import io.cellgate.replication.disk.DiskErrors;
 import io.cellgate.replication.disk.FileSystemDisk;
 import io.cellgate.server.CommandException;
 import io.cellgate.server.config.ClusterConfig;
@@ -25,6 +24,7 @@ import io.cellgate.transport.netty.NettyNetwork;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
@@ -36,6 +36,7 @@ import org.slf4j.LoggerFactory;
 /** Runs the replicas of one node on a real disk, clock and network. */
 public final class NodeProcess {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeProcess.class);
+  private static final Duration MEDIA_ERROR_TIMEOUT = Duration.ofSeconds(5);
 
   private final ProcessContext context;
   private final Path stateDirectory;
@@ -91,6 +92,7 @@ public final class NodeProcess {
     NodeEngines engines =
         new NodeEngines(
             stateDirectory,
+            context.config().getTopology().getClusterId(),
             specs,
             (long) context.config().getSettings().nodeCacheMebibytes() << 20);
     Throwable cause;
@@ -117,10 +119,12 @@ public final class NodeProcess {
     DurableFiles.deleteTree(stateDirectory);
   }
 
-  private static boolean isCorruption(Throwable error) {
-    return error instanceof LogCorruptedException
-        || error instanceof EngineCorruptedException
-        || DiskErrors.isMediaError(error);
+  /** Returns whether {@code error} shows that the data of all of this node's replicas is lost. */
+  private boolean isCorruption(Throwable error) {
+    if (error instanceof LogCorruptedException corruption) {
+      return corruption.getShard() < 0 || specs.size() == 1;
+    }
+    return error instanceof EngineCorruptedException && specs.size() == 1;
   }
 
   private Throwable serveUntilCorrupted(
@@ -157,9 +161,14 @@ public final class NodeProcess {
             context.counters());
     boolean createCluster = Files.exists(creationMarker);
     NodeReplication replication =
-        loop.callAndWait(() ->
-            NodeReplication.open(
-                environment, ReplicationOptions.createDefault(specs.size()), createCluster));
+        LogOpener.openWithRetries(
+            () ->
+                loop.callAndWait(() ->
+                    NodeReplication.open(
+                        environment,
+                        ReplicationOptions.createDefault(specs.size()),
+                        createCluster)),
+            MEDIA_ERROR_TIMEOUT);
     openReplication = replication;
     ReplicaStarter starter =
         new ReplicaStarter(loop, node, replication, engines, specs, context.counters());

@@ -1,4 +1,4 @@
-package io.cellgate.replication.disk;
+package io.cellgate.core.error;
 
 import java.io.IOException;
 import java.util.regex.Pattern;

@@ -1,0 +1,81 @@
+package io.cellgate.server.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cellgate.core.topology.ReplicaSpec;
+import io.cellgate.server.CommandException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class NodeEnginesTest {
+  private static final long CLUSTER_ID = 1;
+  private static final List<ReplicaSpec> SPECS =
+      List.of(
+          new ReplicaSpec("shard-0-a-0", "a", 0, "node-a-0"),
+          new ReplicaSpec("shard-1-a-0", "a", 1, "node-a-0"));
+
+  @TempDir Path state;
+
+  @BeforeEach
+  void createEngines() {
+    openEngines(CLUSTER_ID);
+  }
+
+  private void openEngines(long clusterId) {
+    try (NodeEngines engines = new NodeEngines(state, clusterId, SPECS, 8 << 20)) {
+      assertThat(engines.openAll()).isEmpty();
+    }
+  }
+
+  private Path getDirectory(int shard) {
+    return NodeEngines.getDirectory(state, SPECS.get(shard));
+  }
+
+  private void assertRefused(long clusterId, String message) {
+    assertThatThrownBy(() -> openEngines(clusterId))
+        .isInstanceOf(CommandException.class)
+        .hasMessageContaining(message);
+  }
+
+  @Test
+  void engineOfAnotherClusterIsRefused() {
+    assertRefused(2, "belongs to another cluster or shard");
+    openEngines(CLUSTER_ID);
+  }
+
+  @Test
+  void engineOfAnotherShardIsRefused() throws IOException {
+    Files.move(getDirectory(1), state.resolve("moved"));
+    Files.move(getDirectory(0), getDirectory(1));
+    assertRefused(CLUSTER_ID, "belongs to another cluster or shard");
+  }
+
+  @Test
+  void engineWithAMissingOrCorruptedOwnerIsAdopted() throws IOException {
+    Path corrupted = getDirectory(0).resolve("OWNER");
+    Path missing = getDirectory(1).resolve("OWNER");
+    String content = Files.readString(corrupted);
+    Files.writeString(corrupted, content.replace("shard 0", "shard 1"));
+    Files.delete(missing);
+    openEngines(CLUSTER_ID);
+    assertThat(corrupted).hasContent(content);
+    assertThat(missing).exists();
+  }
+
+  @Test
+  void logWithoutAnyEngineIsRefusedAtEveryStart() throws IOException {
+    Files.createFile(Files.createDirectory(state.resolve("log")).resolve("0000000000000001.log"));
+    Files.move(state.resolve("replicas"), state.resolve("unmounted"));
+    assertRefused(CLUSTER_ID, "has a log, but no replica's engine");
+    assertRefused(CLUSTER_ID, "has a log, but no replica's engine");
+
+    Files.move(state.resolve("unmounted"), state.resolve("replicas"));
+    openEngines(CLUSTER_ID);
+  }
+}
