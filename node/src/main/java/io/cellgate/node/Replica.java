@@ -202,6 +202,7 @@ public final class Replica {
         !draining && reads.isReadable(),
         log.getTerm(),
         log.getPrimaryIndex(),
+        Math.max(log.getLastAppended().position(), log.getClosedPosition().position()),
         state.getClosedPosition(),
         state.getResolvedPosition(),
         RecoveryEpoch.fromTerm(state.getApplied().term()));

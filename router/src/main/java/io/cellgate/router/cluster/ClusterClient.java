@@ -1,6 +1,6 @@
 package io.cellgate.router.cluster;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
@@ -46,8 +46,12 @@ public final class ClusterClient implements Cluster {
           ClusterError.OUTCOME_UNKNOWN.getCode(),
           "router_unknown_outcomes_total");
 
-  /** How long a starting router holds its reads back for a strong cut. */
-  private static final long START_ROUND_TIMEOUT_NANOS = SECONDS.toNanos(2);
+  /**
+   * How long a starting router waits for a complete strong cut. After that, even with clock drift,
+   * the staleness bound covers every write from before its start.
+   */
+  private static final long START_ROUND_TIMEOUT_NANOS =
+      MAX_STALENESS_NANOS + MILLISECONDS.toNanos(200);
 
   private final ClusterMonitor monitor;
   private final EventLoop loop;
@@ -80,8 +84,7 @@ public final class ClusterClient implements Cluster {
     RecentWrites writes = monitor.getRecentWrites();
     if (writes.tryClaimStart()) {
       strongCuts.repeatRound(
-          START_ROUND_TIMEOUT_NANOS,
-          cut -> writes.recordStartCut(cut.position(), cut.isComplete()));
+          START_ROUND_TIMEOUT_NANOS, cut -> writes.recordStartCut(cut.position()));
     }
   }
 

@@ -15,9 +15,18 @@ interface CutPolicy {
   static CutPolicy create(ClusterClient client, CutOptions.Recency recency) {
     return switch (recency) {
       case BOUNDED_STALENESS -> BOUNDED_STALENESS;
-      case ROUTER_WRITES -> new RouterWritesPolicy(client);
+      // A router that has just started does not know which writes it has acknowledged.
+      case ROUTER_WRITES ->
+          client.getMonitor().getRecentWrites().hasStartCut()
+              ? new RouterWritesPolicy(client)
+              : new StrongReadPolicy(client);
       case STRONG -> new StrongReadPolicy(client);
     };
+  }
+
+  /** Returns whether a cached result, which has passed no uncertainty check, may answer a read. */
+  default boolean allowsCache() {
+    return true;
   }
 
   /**

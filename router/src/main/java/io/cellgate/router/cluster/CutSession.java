@@ -249,7 +249,7 @@ final class CutSession implements ShardSession {
         request.continuation() == null
             && !longSnapshot
             && maxStalenessNanos == Cluster.MAX_STALENESS_NANOS
-            && options.recency() != Recency.STRONG;
+            && policy.allowsCache();
     Reply.Rows cached = cacheable ? client.getReadCache().find(request, target.position()) : null;
     if (cached != null) {
       client.getMetrics().cachedReads().increment();

@@ -33,13 +33,6 @@ final class RouterWritesPolicy implements CutPolicy {
 
   @Override
   public void findMinPosition(List<ShardRequest> requests, Scope scope, LongConsumer callback) {
-    if (writes.getStartState() == RecentWrites.StartState.PENDING) {
-      // The start round has its own timeout.
-      client
-          .getLoop()
-          .schedule(POLL_INTERVAL_NANOS, () -> findMinPosition(requests, scope, callback));
-      return;
-    }
     if (maxPosition == 0) {
       maxPosition = monitor.getVisibleWritePosition();
     }

@@ -63,7 +63,7 @@ public final class ShardLinks {
    */
   @Nullable NodeLink findResponsivePrimary() {
     NodeLink primary = findPrimary();
-    boolean isLost = monitor.isInFailover(shard) && !monitor.getRoute(shard).hasResponsivePrimary();
+    boolean isLost = monitor.isStalled(shard) && !monitor.getRoute(shard).hasResponsivePrimary();
     return primary == null || primary.isBackingOff() || isLost ? null : primary;
   }
 

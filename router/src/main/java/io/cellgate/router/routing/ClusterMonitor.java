@@ -178,8 +178,8 @@ public final class ClusterMonitor {
     return failoverLimit;
   }
 
-  public boolean isInFailover(int shard) {
-    return shards.get(shard).isInFailover();
+  public boolean isStalled(int shard) {
+    return shards.get(shard).isStalled();
   }
 
   /** Returns a position that every shard in the site cut has closed. */
@@ -272,10 +272,13 @@ public final class ClusterMonitor {
     long limit = Long.MAX_VALUE;
     for (int shard = 0; shard < shards.size(); shard++) {
       ShardHealth health = shards.get(shard);
-      health.checkFailover(getRoute(shard), lastUpdateNanoTime);
+      health.checkStall();
       if (health.getClosedPosition() >= siteCut) {
         lowestClosed = Math.min(lowestClosed, health.getClosedPosition());
-        limit = health.isInFailover() ? Math.min(limit, health.getClosedPosition()) : limit;
+        limit =
+            health.isInFailover(lastUpdateNanoTime)
+                ? Math.min(limit, health.getClosedPosition())
+                : limit;
       }
     }
     lowestClosedPosition = lowestClosed;

@@ -14,15 +14,6 @@ public final class RecentWrites {
   /** 1 MiB. With 2,500 written keys above the site cut, 2% of other keys collide with one. */
   private static final int BUCKET_COUNT = 1 << 17;
 
-  /** What the router knows about the writes that it acknowledged before it was restarted. */
-  public enum StartState {
-    /** The first strong cut is still being taken. */
-    PENDING,
-    /** A shard had no primary, so that cut may lack some of them. */
-    PARTIAL,
-    COMPLETE
-  }
-
   private final AtomicLongArray positionByKey = new AtomicLongArray(BUCKET_COUNT);
   private final AtomicLongArray positionByShard;
 
@@ -31,7 +22,7 @@ public final class RecentWrites {
 
   private final AtomicLong highestPosition = new AtomicLong();
   private final AtomicBoolean isStartClaimed = new AtomicBoolean();
-  private volatile StartState startState = StartState.PENDING;
+  private volatile boolean hasStartCut;
 
   RecentWrites(int shardCount) {
     this.positionByShard = new AtomicLongArray(shardCount);
@@ -74,15 +65,16 @@ public final class RecentWrites {
   }
 
   /** Treats every key as written at {@code position}. */
-  public void recordStartCut(long position, boolean isComplete) {
+  public void recordStartCut(long position) {
     for (int shard = 0; shard < positionByShard.length(); shard++) {
       recordCommit(shard, position, null);
     }
-    startState = isComplete ? StartState.COMPLETE : StartState.PARTIAL;
+    hasStartCut = true;
   }
 
-  public StartState getStartState() {
-    return startState;
+  /** Returns whether reads cover the writes that the router acknowledged before its restart. */
+  public boolean hasStartCut() {
+    return hasStartCut;
   }
 
   private static int getBucket(int shard, int keyHash) {

@@ -30,9 +30,6 @@ final class ShardHealth {
    */
   private static final long FAILOVER_STALL_NANOS = MILLISECONDS.toNanos(200);
 
-  /** A primary that reports but has lost its quorum is about to be replaced after this. */
-  private static final long QUORUM_STALL_NANOS = SECONDS.toNanos(1);
-
   private static final class ReplicaState {
     final boolean local;
     ReplicaReport report = ReplicaReport.DOWN;
@@ -55,10 +52,10 @@ final class ShardHealth {
   private long closedPosition;
   private long resolvedPosition;
   private long recoveryEpoch;
-  private long lastAdvancedPosition;
+  private long receivedPosition;
   private long lastAdvanceNanoTime;
   private long lastReportNanoTime;
-  private volatile boolean isInFailover;
+  private volatile boolean isStalled;
 
   ShardHealth(List<ReplicaSpec> specs, String site, long nanoTime) {
     replicas =
@@ -83,6 +80,10 @@ final class ShardHealth {
     if (!replica.reportedDown) {
       lastReportNanoTime = nanoTime;
     }
+    if (report.receivedPosition() > receivedPosition) {
+      receivedPosition = report.receivedPosition();
+      lastAdvanceNanoTime = nanoTime;
+    }
   }
 
   /** Returns the highest closed position among the replicas that would serve this site's reads. */
@@ -96,27 +97,37 @@ final class ShardHealth {
   }
 
   /**
-   * Returns whether the closed position has stopped for lack of a primary. That lasts until it
-   * advances again. Any thread may call it.
+   * Returns whether replicas report, but none receives anything from a primary. Any thread may call
+   * it.
    */
-  boolean isInFailover() {
-    return isInFailover;
+  boolean isStalled() {
+    return isStalled;
   }
 
-  /** Updates {@link #isInFailover}. */
-  void checkFailover(ShardRoute route, long now) {
-    if (closedPosition > lastAdvancedPosition) {
-      lastAdvancedPosition = closedPosition;
-      lastAdvanceNanoTime = now;
-      isInFailover = false;
-    } else {
-      // Up to the last report: a router that hears nothing, as after a pause, knows of no stall.
-      long stallNanos = lastReportNanoTime - lastAdvanceNanoTime;
-      if (stallNanos
-          >= (route.hasResponsivePrimary() ? QUORUM_STALL_NANOS : FAILOVER_STALL_NANOS)) {
-        isInFailover = true;
+  /**
+   * Returns whether the shard is stalled for lack of a primary: no replica claims that role, and a
+   * majority reports or is known to be down. A slow primary, replica or tracker is no such case.
+   */
+  boolean isInFailover(long now) {
+    if (!isStalled) {
+      return false;
+    }
+    int witnessCount = 0;
+    for (ReplicaState replica : replicas) {
+      if (now - replica.reportNanoTime < UNRESPONSIVE_AFTER_NANOS) {
+        if (replica.isReportedPrimary) {
+          return false;
+        }
+        witnessCount++;
       }
     }
+    return witnessCount > replicas.size() / 2;
+  }
+
+  /** Updates {@link #isStalled}. */
+  void checkStall() {
+    // Up to the last report: a router that hears nothing, as after a pause, knows of no stall.
+    isStalled = lastReportNanoTime - lastAdvanceNanoTime >= FAILOVER_STALL_NANOS;
   }
 
   ShardRoute computeRoute(long now) {

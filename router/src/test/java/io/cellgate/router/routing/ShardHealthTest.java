@@ -54,7 +54,9 @@ class ShardHealthTest {
     for (int index = 0; index < closedMillis.length; index++) {
       long position = toNanos(closedMillis[index]);
       health.record(
-          index, new ReplicaReport(true, 1, 0, position, position, 0), toNanos(nowMillis));
+          index,
+          new ReplicaReport(true, 1, 0, position, position, position, 0),
+          toNanos(nowMillis));
     }
     return health.computeRoute(toNanos(nowMillis));
   }

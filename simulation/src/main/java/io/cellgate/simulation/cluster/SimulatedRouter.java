@@ -81,8 +81,7 @@ public final class SimulatedRouter extends Member {
                     new ResultStore(
                         cluster.getTopology().getShardCount(),
                         cluster.getConfig().readCache().capacityBytes(),
-                        cluster.getConfig().readCache().readsPerRefresh())),
-                cluster.getTime()),
+                        cluster.getConfig().readCache().readsPerRefresh()))),
             monitor,
             network,
             clock);

@@ -44,9 +44,6 @@ public final class SessionRecord {
   /** The router's lowest failover limit while it chose the cut. */
   long failoverLimit = Long.MAX_VALUE;
 
-  /** When the router started, if that was without a complete strong cut. */
-  long partialStartTime = -1;
-
   SessionRecord(int id, String routerId, SessionPlan plan, long startTime) {
     this.id = id;
     this.routerId = routerId;
@@ -68,7 +65,7 @@ public final class SessionRecord {
 
   /** Returns whether a failover let this session miss {@code writer}, which used its router. */
   public boolean isExemptFromSeeing(SessionRecord writer) {
-    return writer.position > failoverLimit || writer.endTime <= partialStartTime;
+    return writer.position > failoverLimit;
   }
 
   public SessionPlan getPlan() {

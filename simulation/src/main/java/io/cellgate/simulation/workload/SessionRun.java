@@ -14,7 +14,6 @@ import io.cellgate.core.shard.ShardSession;
 import io.cellgate.core.shard.Transaction;
 import io.cellgate.core.shard.TransactionOptions;
 import io.cellgate.router.routing.ClusterMonitor;
-import io.cellgate.router.routing.RecentWrites.StartState;
 import io.cellgate.simulation.runtime.Scheduler;
 import io.cellgate.simulation.workload.SessionPlan.Mode;
 import io.cellgate.simulation.workload.SessionRecord.Outcome;
@@ -102,12 +101,8 @@ final class SessionRun {
       return;
     }
     ClusterMonitor monitor = gateway.cluster().getMonitor();
-    StartState startState = monitor.getRecentWrites().getStartState();
     record.failoverLimit = Math.min(record.failoverLimit, monitor.getFailoverLimit());
-    if (startState == StartState.PARTIAL) {
-      record.partialStartTime = gateway.startTime();
-    }
-    isCutDelayed |= startState == StartState.PENDING || monitor.isRaisingWhenClosed();
+    isCutDelayed |= monitor.isRaisingWhenClosed();
     if (isCutDelayed) {
       gateway.process().scheduleSample(SAMPLE_INTERVAL_NANOS, this::recordExemptions);
     }

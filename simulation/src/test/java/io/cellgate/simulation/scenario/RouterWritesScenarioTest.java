@@ -3,6 +3,7 @@ package io.cellgate.simulation.scenario;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.router.routing.ClusterMonitor;
 import io.cellgate.simulation.cluster.SimulatedCluster;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A read without a token sees the writes that its router has acknowledged. */
 final class RouterWritesScenarioTest extends Scenario {
@@ -80,6 +82,54 @@ final class RouterWritesScenarioTest extends Scenario {
     partition.cancel();
 
     assertThat(countSeenWrites(run("a", planRead(Mode.CUT, X)))).containsExactly(1);
+  }
+
+  @Test
+  void restartedRouterThatCannotReachAPrimaryMissesNoWrite() {
+    holdSiteCutBack();
+    Machine router = getRouter("c").getMachine();
+    Machine primary = getReplica(0, 0).getMachine();
+    cluster.getReplicas(0).subList(1, 5).forEach(replica -> delayApply(replica, 3));
+    run("c", planWrite(X));
+    addFault(
+        cluster
+            .getNetwork()
+            .partition((sender, receiver) -> sender.equals(router) && receiver.equals(primary)));
+    getRouter("c").crash();
+    getRouter("c").start();
+    runForMillis(2500);
+
+    SessionRecord read = run("c", planRead(Mode.CUT, X));
+    if (read.isSuccessful()) {
+      assertThat(countSeenWrites(read)).containsExactly(1);
+    } else {
+      assertFailedWith(read, ClusterError.NO_PRIMARY, ClusterError.NOT_FRESH);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void guaranteeHoldsWhileAShardWithAPrimaryStalls(boolean isItsTrackerPaused) {
+    if (isItsTrackerPaused) {
+      addFault(getRouter("b").pause());
+    }
+    cluster.getReplicas(1).forEach(replica -> delayApply(replica, 3));
+    runForMillis(1500);
+    run("c", planWrite(X));
+
+    assertThat(countSeenWrites(run("c", planRead(Mode.CUT, X)))).containsExactly(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "W3: in a failover, cuts rise only to the closed position of the failed shard",
+      withExceptions = AssertionError.class)
+  void guaranteeHoldsInAFailover() {
+    addFault(getNode(1, 0).pause());
+    runForMillis(500);
+    run("c", planWrite(X));
+
+    assertThat(countSeenWrites(run("c", planRead(Mode.CUT, X)))).containsExactly(1);
   }
 
   @ParameterizedTest

@@ -8,6 +8,7 @@ import io.cellgate.core.codec.ByteWriter;
  *
  * @param readable whether the replica is verified and recently proved its freshness
  * @param primaryIndex the primary of {@code term} as an index into the shard's replicas, or -1
+ * @param receivedPosition the highest position that a primary has sent it, applied or not
  * @param closedPosition every entry at or below it is applied
  * @param resolvedPosition at most {@code closedPosition}, and below every in-doubt PREPARE
  * @param recoveryEpoch that of the last applied entry; it rises at each forced recovery of the
@@ -17,14 +18,16 @@ public record ReplicaReport(
     boolean readable,
     long term,
     int primaryIndex,
+    long receivedPosition,
     long closedPosition,
     long resolvedPosition,
     long recoveryEpoch) {
   /** Stands for a replica whose connection closed. */
-  public static final ReplicaReport DOWN = new ReplicaReport(false, -1, -1, 0, 0, 0);
+  public static final ReplicaReport DOWN = new ReplicaReport(false, -1, -1, 0, 0, 0, 0);
 
   public void writeTo(ByteWriter writer) {
     writer.writeBoolean(readable).writeVarLong(term + 1).writeVarInt(primaryIndex + 1);
+    writer.writeLong(receivedPosition);
     writer.writeLong(closedPosition).writeLong(resolvedPosition).writeVarLong(recoveryEpoch);
   }
 
@@ -33,6 +36,7 @@ public record ReplicaReport(
         reader.readBoolean(),
         reader.readVarLong() - 1,
         reader.readVarInt() - 1,
+        reader.readLong(),
         reader.readLong(),
         reader.readLong(),
         reader.readVarLong());
