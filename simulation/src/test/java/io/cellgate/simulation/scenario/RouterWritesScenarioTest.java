@@ -86,10 +86,10 @@ final class RouterWritesScenarioTest extends Scenario {
 
   @Test
   void restartedRouterThatCannotReachAPrimaryMissesNoWrite() {
-    holdSiteCutBack();
+    cluster.getReplicas(1).forEach(replica -> delayApply(replica, 3));
+    runForMillis(4000);
     Machine router = getRouter("c").getMachine();
     Machine primary = getReplica(0, 0).getMachine();
-    cluster.getReplicas(0).subList(1, 5).forEach(replica -> delayApply(replica, 3));
     run("c", planWrite(X));
     addFault(
         cluster
@@ -97,7 +97,7 @@ final class RouterWritesScenarioTest extends Scenario {
             .partition((sender, receiver) -> sender.equals(router) && receiver.equals(primary)));
     getRouter("c").crash();
     getRouter("c").start();
-    runForMillis(2500);
+    runForMillis(300);
 
     SessionRecord read = run("c", planRead(Mode.CUT, X));
     if (read.isSuccessful()) {
