@@ -1,0 +1,24 @@
+# N24: A read misses its router's write after a stall (W4)
+
+Verdict: fixed. Test: `RouterWritesScenarioTest.guaranteeHoldsWhileAShardWithAPrimaryStalls`, `restartedRouterThatCannotReachAPrimaryMissesNoWrite`
+
+Found by a model tester of client histories, under CPU starvation with no fault. The miss in a real failover remains: see [W3](W3-read-misses-router-write-in-failover.md).
+
+## Cause
+
+The router inferred a failover from its own site's *applied* position: a stall of 1 s, or of 200 ms if the primary's tracker was silent. It then stopped
+raising cuts to its own writes. A restarted router had the same flaw: after 2 s it accepted a strong cut that lacked a primary's answer.
+
+## Fix
+
+Replicas report the highest position that they have *received*. A shard is in a failover only while that stands still on all of them, no replica
+claims the primary role, and a majority reports or is down. A starting router serves strong reads until its start cut is complete, or until the staleness bound covers
+all writes from before its start. The simulator's checker lost its exemption for restarted routers.
+
+Waiting for the followers' leases to expire would also cover a primary that is paused for 400 to 800 ms and then continues. An earlier attempt did that, and 27 reads
+of `ResilienceScenarioTest` then waited where it allows 6. So a primary that is silent for 400 ms counts as failed.
+
+## Cost
+
+Beside a slow shard, reads of recent writes wait or get 9001. A report is 8 bytes longer. For its first round trip a router uses no cache, and for up to 5.2 s
+it refuses reads of a shard whose primary it cannot reach.
