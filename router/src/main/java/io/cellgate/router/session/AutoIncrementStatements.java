@@ -29,6 +29,7 @@ record AutoIncrementStatements(SessionState state, Responder responder) {
                     catalog,
                     MetadataQueries.findShownTables(statement, catalog, database),
                     Math.max(state.getPosition(), state.transaction.getSnapshotPosition()),
+                    state.transaction.beginSnapshotMetadataRead(),
                     responder.continueWith(rewrite));
     state.transaction.catalogChecks.readNewestCatalog(responder.continueWith(readCounters));
   }

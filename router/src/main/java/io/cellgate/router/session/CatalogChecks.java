@@ -5,12 +5,14 @@ import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.error.ErrorCode;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.shard.CutOptions;
+import io.cellgate.router.variables.SessionSettings;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.Select;
 import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.ast.TableName;
 import io.cellgate.sql.ast.TableSource;
 import io.cellgate.sql.catalog.Catalog;
+import io.cellgate.sql.catalog.CatalogReader;
 import io.cellgate.sql.catalog.TableGuard;
 import io.cellgate.sql.plan.Plan;
 import io.cellgate.sql.program.GuardedTable;
@@ -110,6 +112,19 @@ final class CatalogChecks {
     }
   }
 
+  /** Returns the position of a cut that is as fresh as a read of this connection would be now. */
+  void chooseCut(Callback<Long> callback) {
+    // A strong read checks only the keys that it reads, so the cut itself must have no staleness.
+    SessionSettings settings = state.getSettings();
+    CatalogReader.findCutPosition(
+        state.loop.cluster,
+        readsNewestRows()
+            ? new CutOptions(state.getPosition(), 0, CutOptions.Recency.STRONG, false)
+            : new CutOptions(
+                state.getPosition(), settings.maxStalenessNanos, settings.replicaRecency, false),
+        callback);
+  }
+
   boolean hasUncheckedToken() {
     return state.getRequestedPosition() > accountsPosition;
   }
@@ -201,6 +216,10 @@ final class CatalogChecks {
     }
   }
 
+  void deferPosition(long position) {
+    deferredPosition = Math.max(deferredPosition, position);
+  }
+
   void endTransaction() {
     usedTables = null;
     state.raisePosition(deferredPosition);
@@ -226,7 +245,7 @@ final class CatalogChecks {
     return Callback.of(
         catalog -> {
           if (state.transaction.isOpen()) {
-            deferredPosition = Math.max(deferredPosition, catalog.getPosition());
+            deferPosition(catalog.getPosition());
           } else {
             state.raisePosition(catalog.getPosition());
           }

@@ -305,7 +305,7 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
   private void beginResultSet() {
     if (!hasSentRows) {
       hasSentRows = true;
-      responses.beginResultSet(columns);
+      responder.beginResultSet(columns);
     }
   }
 

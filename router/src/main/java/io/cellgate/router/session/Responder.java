@@ -6,6 +6,8 @@ import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.mysql.ResponseWriter;
+import io.cellgate.mysql.ResultColumns;
+import io.cellgate.router.cluster.ClusterClient;
 import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.ast.ShowStatement;
 import io.cellgate.sql.ast.Statement;
@@ -22,6 +24,7 @@ public final class Responder {
 
   private final SessionState state;
   private final ResponseWriter responses;
+  private final DumpErrors dumpErrors = new DumpErrors();
   private @Nullable Runnable nextStatement;
 
   /** The next statement, while it waits for the client to read the earlier results. */
@@ -30,6 +33,11 @@ public final class Responder {
   /** Null between statements, and during a command that runs none. */
   private @Nullable Statement runningStatement;
 
+  /** Whether KILL QUERY has arrived, and the command has a statement that has not started. */
+  private boolean isCommandInterrupted;
+
+  private boolean hasScheduledStatement;
+  private boolean hasBegunResultSet;
   private byte @Nullable [] statementText;
   private boolean keepsFoundRows;
   private int textStart;
@@ -51,6 +59,16 @@ public final class Responder {
 
   boolean hasNextStatement() {
     return nextStatement != null;
+  }
+
+  /** Makes the command end with error 1317 in place of its next statement, if it has one. */
+  void interruptCommand() {
+    isCommandInterrupted = nextStatement != null || hasScheduledStatement;
+  }
+
+  /** Throws if the client is a dump program that has missed a result. */
+  void checkDumpIsIntact() {
+    dumpErrors.checkNoFailure();
   }
 
   /**
@@ -84,6 +102,11 @@ public final class Responder {
     scheduleStatement(next);
   }
 
+  void beginResultSet(ResultColumns columns) {
+    hasBegunResultSet = true;
+    responses.beginResultSet(columns);
+  }
+
   void endResultSet() {
     Runnable next = nextStatement;
     clearStatement();
@@ -93,11 +116,22 @@ public final class Responder {
 
   void sendError(DatabaseException cause) {
     DatabaseException error = state.transaction.reportFailure(cause, runningStatement);
+    boolean isDump = state.connection.isDumpProgram();
+    if (isDump) {
+      dumpErrors.recordFailure(cause, runningStatement);
+    }
+    boolean needsPlaceholder = isDump && DumpErrors.listsTables(runningStatement);
+    boolean hasColumns = hasBegunResultSet;
     nextStatement = null;
+    isCommandInterrupted = false;
     clearStatement();
     state.diagnostics.failStatement(error, recordsNotes());
     state.server.counters.countError(error.hasCode(ClusterError.CONFLICT) ? cause : error);
-    responses.writeError(error);
+    if (needsPlaceholder) {
+      DumpErrors.writePlaceholderTable(responses, hasColumns);
+    } else {
+      responses.writeError(error);
+    }
   }
 
   void resumeOutput() {
@@ -139,6 +173,7 @@ public final class Responder {
 
   private void clearStatement() {
     runningStatement = null;
+    hasBegunResultSet = false;
     statementText = null;
   }
 
@@ -158,11 +193,17 @@ public final class Responder {
       return;
     }
     nextStatement = null;
+    hasScheduledStatement = true;
     state.loop.loop.executeAfterIo(() -> {
-      if (state.connection.isWritable()) {
-        runGuarded(statement);
-      } else {
+      if (!state.connection.isWritable()) {
         pausedStatement = statement;
+        return;
+      }
+      hasScheduledStatement = false;
+      if (isCommandInterrupted) {
+        sendError(ClusterClient.createInterruptedError());
+      } else {
+        runGuarded(statement);
       }
     });
   }

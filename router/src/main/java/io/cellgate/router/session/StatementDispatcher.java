@@ -1,8 +1,8 @@
 package io.cellgate.router.session;
 
-import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.router.cluster.ClusterClient;
 import io.cellgate.router.variables.VariableAssignment;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.AccessLevel;
@@ -50,6 +50,7 @@ final class StatementDispatcher {
   /** {@code hintToken} is the token in the statement's POSITION_TOKEN hint. */
   void execute(
       StatementTemplate template, @Nullable Object[] parameters, @Nullable String hintToken) {
+    responder.checkDumpIsIntact();
     if (hintToken != null) {
       state.requestPosition(state.decodeToken(hintToken));
     }
@@ -80,8 +81,11 @@ final class StatementDispatcher {
             new AutoIncrementStatements(state, responder)
                 .rewriteMetadataQuery(
                     query, template.getDatabase(), select -> queries.run(select, parameters));
-        case ShowStatement show when omitsSystemDatabase(show) ->
-            queries.run(StatementTemplate.of(SHOW_USER_DATABASES), parameters);
+        case ShowStatement show when show.subject() == ShowStatement.Subject.DATABASES ->
+            runInDumpSnapshot(() ->
+                queries.run(
+                    omitsSystemDatabase() ? StatementTemplate.of(SHOW_USER_DATABASES) : template,
+                    parameters));
         default -> queries.run(template, parameters);
       }
     });
@@ -89,13 +93,14 @@ final class StatementDispatcher {
 
   /** Implements KILL QUERY. */
   void interruptStatement() {
+    responder.interruptCommand();
     runningDdl.cancel();
     interruptQuery();
   }
 
   /** Leaves DDL running, as MySQL does when its client disconnects. */
   void interruptQuery() {
-    queries.interrupt(ClusterError.INTERRUPTED.toException("Query execution was interrupted"));
+    queries.interrupt(ClusterClient.createInterruptedError());
   }
 
   boolean isRunningWithoutCommit() {
@@ -107,21 +112,33 @@ final class StatementDispatcher {
   }
 
   void useDatabase(String name) {
+    responder.checkDumpIsIntact();
+    if (state.connection.isDumpProgram()) {
+      // mysqldump would ignore error 1142 of the SHOW TABLES that follows.
+      AccessControl.checkAccess(AccessLevel.READ_ONLY, state);
+    } else if (!state.hasAccess(AccessLevel.READ_ONLY)) {
+      // The account may log in with a database, but must not learn which ones exist.
+      runAndSendOk(() -> state.setDatabase(name));
+      return;
+    }
     Consumer<Catalog> select =
         catalog -> {
           if (!catalog.hasDatabase(name)) {
             throw SqlError.UNKNOWN_DATABASE.toException("Unknown database '" + name + "'");
           }
           state.setDatabase(name);
-          if (state.connection.isDumpProgram() && !transaction.isOpen()) {
-            // Whatever its options are, a dump reads one snapshot. It begins here, because
-            // mysqldump ignores an error of the SHOW TABLES that follows.
-            transaction.beginLongSnapshot(responder.continueWith(_ -> responder.sendOk()));
-          } else {
-            responder.sendOk();
-          }
+          runInDumpSnapshot(responder::sendOk);
         };
     transaction.catalogChecks.readCatalogForDatabase(name, responder.continueWith(select));
+  }
+
+  /** Whatever its options are, a dump reads one snapshot, from its first USE or SHOW DATABASES. */
+  private void runInDumpSnapshot(Runnable next) {
+    if (state.connection.isDumpProgram() && !transaction.isOpen()) {
+      transaction.beginLongSnapshot(null, responder.continueWith(_ -> next.run()));
+    } else {
+      next.run();
+    }
   }
 
   void killConnection(long id, boolean isQueryOnly) {
@@ -188,7 +205,8 @@ final class StatementDispatcher {
     transaction.commitKeepingCharacteristics(
         responder.continueWith(_ -> {
           if (begin.consistentSnapshot()) {
-            transaction.beginLongSnapshot(responder.continueWith(_ -> recordLongSnapshotCut()));
+            transaction.beginLongSnapshot(
+                begin.readOnly(), responder.continueWith(_ -> recordLongSnapshotCut()));
           } else {
             runAndSendOk(() -> transaction.begin(begin.readOnly()));
           }
@@ -271,10 +289,9 @@ final class StatementDispatcher {
   }
 
   /** mariadb-dump fails if the database that mysqldump needs lacks MariaDB's log tables. */
-  private boolean omitsSystemDatabase(ShowStatement show) {
-    return show.subject() == ShowStatement.Subject.DATABASES
-        && state.connection.isMariaDbDumpProgram()
-        && state.getCatalog().isVirtual(Catalog.SYSTEM_DATABASE.name());
+  private boolean omitsSystemDatabase() {
+    return state.connection.isMariaDbDumpProgram()
+        && transaction.getCatalog().isVirtual(Catalog.SYSTEM_DATABASE.name());
   }
 
   /** Such a statement could rely on the exclusion that {@link #lockTables} does not give. */
@@ -311,10 +328,18 @@ final class StatementDispatcher {
 
   private void showCut(@Nullable Object[] parameters) {
     long snapshot = transaction.getSnapshotPosition();
-    long position = snapshot > 0 ? snapshot : state.loop.cluster.chooseCut(state.getPosition());
+    if (snapshot > 0) {
+      showCut(snapshot, parameters);
+    } else {
+      transaction.catalogChecks.chooseCut(
+          responder.continueWith(position -> showCut(position, parameters)));
+    }
+  }
+
+  private void showCut(long position, @Nullable Object[] parameters) {
     Consumer<List<Long>> respond =
         logIndexes -> {
-          state.raisePosition(position);
+          transaction.coverPosition(position);
           queries.run(
               StatusQueries.showCut(position, state.encodeToken(position), logIndexes), parameters);
         };

@@ -18,6 +18,7 @@ import io.cellgate.sql.ast.SessionStatement;
 import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.CatalogReader;
+import io.cellgate.sql.expression.SessionValue;
 import io.cellgate.sql.plan.Footprints;
 import io.cellgate.sql.plan.Plan;
 import java.util.Arrays;
@@ -111,6 +112,21 @@ public final class TransactionState {
     return session == null ? 0 : session.getPosition();
   }
 
+  /** Returns the session of the open long snapshot for a read of metadata, or else null. */
+  @Nullable ShardSession beginSnapshotMetadataRead() {
+    isQuery = false;
+    return hasFixedCatalog() ? session : null;
+  }
+
+  /** Makes the token cover {@code position}, once that cannot exceed the open snapshot. */
+  void coverPosition(long position) {
+    if (session == null) {
+      state.raisePosition(position);
+    } else {
+      catalogChecks.deferPosition(position);
+    }
+  }
+
   /** Returns the catalog with which the next statement is planned. */
   Catalog getCatalog() {
     return snapshotCatalog == null ? state.getCatalog() : snapshotCatalog;
@@ -172,8 +188,10 @@ public final class TransactionState {
             characteristics.getIsolation(state.getSettings()), refusesWrites);
   }
 
-  void beginLongSnapshot(Callback<Long> callback) {
+  /** {@code isReadOnly} is as in {@link #begin}, and matters only to a chained transaction. */
+  void beginLongSnapshot(@Nullable Boolean isReadOnly, Callback<Long> callback) {
     acquirePermit(state.server.longSnapshotPermits, "long snapshots");
+    begin(isReadOnly);
     kind = Kind.LONG_SNAPSHOT;
     Catalog cached = state.getCatalog();
     minPosition = Math.max(state.getPosition(), cached.getPosition());
@@ -221,6 +239,14 @@ public final class TransactionState {
     }
     if (access == Plan.Access.LOCK && isOpen() && kind != Kind.READ_WRITE) {
       prepareSharedLocks();
+    }
+    if (readsPrimaries()) {
+      // The account may have lost its rights since it chose the read mode or sent BEGIN.
+      AccessControl.checkAccess(AccessLevel.READ_WRITE, state);
+    }
+    if (isQuery && !hasFixedCut() && plan.sessionValues().contains(SessionValue.POSITION_TOKEN)) {
+      throw SqlError.TRANSACTION_IN_PROGRESS.toException(
+          "position_token can't cover the rows of its own statement; read it in the next one");
     }
     ShardSession current = session == null ? openSession(writes, catalog) : session;
     if (state.getPosition() > Math.max(minPosition, current.getPosition())) {

@@ -40,7 +40,7 @@ final class ObservedCluster implements Cluster {
   /** Each fails one batch, and rolls its transaction back. */
   final Queue<ClusterError> failures = new ConcurrentLinkedQueue<>();
 
-  /** While not null, it fails every batch that reads the catalog or an id counter. */
+  /** While not null, it fails each read of the catalog or an id counter outside a long snapshot. */
   volatile ClusterError catalogFailure;
 
   /** Each fails one COMMIT. */
@@ -207,7 +207,7 @@ final class ObservedCluster implements Cluster {
     private boolean admitBatch(List<ShardRequest> requests, Callback<List<Page>> callback) {
       boolean isCatalogProgram = requests.getFirst().program()[0] == 0;
       if (isCatalogProgram) {
-        ClusterError failure = catalogFailure;
+        ClusterError failure = opening.kind() == Kind.LONG_SNAPSHOT ? null : catalogFailure;
         if (failure != null) {
           callback.onFailure(failure.toException("injected"));
         }

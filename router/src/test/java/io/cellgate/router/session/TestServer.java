@@ -60,6 +60,10 @@ final class TestServer implements AutoCloseable {
         .getPort();
   }
 
+  int getFirstPort() {
+    return firstPort;
+  }
+
   Connection connect() throws SQLException {
     return connect(firstPort);
   }

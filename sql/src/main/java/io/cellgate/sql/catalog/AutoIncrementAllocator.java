@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Hands out AUTO_INCREMENT values from ranges that this router reserves in each table's {@link
@@ -58,12 +59,16 @@ public final class AutoIncrementAllocator {
    * Returns {@code catalog} with an AUTO_INCREMENT option for each of {@code shownTables} that is
    * above all values used at a cut at or above {@code minPosition}. It is the next value if this
    * router has the highest range.
+   *
+   * @param snapshot if not null, the open session from which {@code catalog} was read. A newer cut
+   *     could lack the counters of its tables.
    */
   public void readNextIds(
       Cluster cluster,
       Catalog catalog,
       List<TableDefinition> shownTables,
       long minPosition,
+      @Nullable ShardSession snapshot,
       Callback<Catalog> callback) {
     List<TableDefinition> tables =
         shownTables.stream().filter(table -> table.findAutoIncrementColumn() >= 0).toList();
@@ -72,7 +77,10 @@ public final class AutoIncrementAllocator {
       return;
     }
     long position = Math.max(minPosition, catalog.getPosition());
-    ShardSession session = cluster.openCut(new CutOptions(position, Cluster.MAX_STALENESS_NANOS));
+    ShardSession session =
+        snapshot == null
+            ? cluster.openCut(new CutOptions(position, Cluster.MAX_STALENESS_NANOS))
+            : snapshot;
     Consumer<List<Page>> respond =
         pages -> {
           Map<Long, Long> nextIds = new HashMap<>();
@@ -88,10 +96,11 @@ public final class AutoIncrementAllocator {
           }
           callback.onSuccess(catalog.withAutoIncrementStarts(nextIds));
         };
+    Callback<List<Page>> onPages = Callback.of(respond, callback::onFailure);
     session.execute(
         tables.stream()
             .map(table -> IdCounter.createReadRequest(table.id(), cluster.getShardCount()))
             .toList(),
-        Sessions.closeBefore(session, Callback.of(respond, callback::onFailure)));
+        snapshot == null ? Sessions.closeBefore(session, onPages) : onPages);
   }
 }

@@ -4,7 +4,9 @@ import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
+import io.cellgate.core.shard.Cluster;
 import io.cellgate.core.shard.Cursor;
+import io.cellgate.core.shard.CutOptions;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardProgram;
@@ -37,6 +39,16 @@ public final class CatalogReader {
     this.known = known;
     this.callback = callback;
     this.request = createRequest(shard, lock, known.getGeneration());
+  }
+
+  /** Returns the position of a cut that every shard has checked against {@code options}. */
+  public static void findCutPosition(Cluster cluster, CutOptions options, Callback<Long> callback) {
+    ShardSession cut = cluster.openCut(options);
+    readGenerations(
+        cut,
+        cluster.getShardCount(),
+        Sessions.closeBefore(
+            cut, Callback.of(_ -> callback.onSuccess(cut.getPosition()), callback::onFailure)));
   }
 
   /** Reads only the generation of each of {@code shardCount} shards. */

@@ -1,0 +1,72 @@
+package io.cellgate.cli.clients;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellgate.cli.harness.Queries;
+import io.cellgate.cli.harness.TestCluster;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A dump that exits with 0 has its tables. */
+class DumpExitCodeIT {
+  private final TestCluster cluster = TestCluster.getShared();
+  private String database;
+
+  @BeforeEach
+  void createTable() throws SQLException {
+    database = cluster.createDatabase();
+    execute("CREATE TABLE orders (id INT PRIMARY KEY)");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"MARIADB_DUMP", "MYSQL_DUMP", "MYSQL_DUMP_84"})
+  void dumpWithoutRightsFails(ExternalProgram program) throws Exception {
+    execute("CREATE USER %s IDENTIFIED BY '%s'".formatted(database, cluster.getPassword()));
+    ExternalProgram.Result result = runDump(program, database, "--skip-lock-tables");
+    assertThat(result.exitCode()).isNotZero();
+    assertThat(result.errors()).contains("1142");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "N11: mysqldump exits with 0 when it finds that the server has no GTIDs",
+      withExceptions = MissingTableException.class)
+  void dumpWithGtidsFailsOrHasTables() throws Exception {
+    ExternalProgram.Result result =
+        runDump(ExternalProgram.MYSQL_DUMP_84, "root", "--set-gtid-purged=ON");
+    if (result.exitCode() == 0 && !new String(result.output(), UTF_8).contains("`orders`")) {
+      assertThat(result.errors()).contains("Server has GTIDs disabled");
+      throw new MissingTableException();
+    }
+  }
+
+  private ExternalProgram.Result runDump(ExternalProgram program, String user, String option)
+      throws Exception {
+    return program.tryRun(
+        List.of(
+            "--no-defaults",
+            "-h127.0.0.1",
+            "-P" + cluster.getPort("a"),
+            "-u" + user,
+            option,
+            database),
+        new byte[0]);
+  }
+
+  private void execute(String statement) throws SQLException {
+    try (Connection connection = cluster.connect("a", database)) {
+      Queries.execute(connection, statement);
+    }
+  }
+
+  private static final class MissingTableException extends Exception {
+    private static final long serialVersionUID = 1L;
+  }
+}
