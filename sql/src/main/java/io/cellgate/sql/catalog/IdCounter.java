@@ -30,19 +30,31 @@ public record IdCounter(Status status, long highestReserved, long fence, long re
   /** The value of {@link #createReserveRequest}'s {@code scannedMaximum} before a scan. */
   static final long NOT_SCANNED = -1;
 
-  /** The last reset. A table of an earlier release has none stored. */
+  /** The last reset. A table of the first release has none stored. */
   private record Reset(long recoveryEpoch, long tableVersion, boolean needsScan) {
+    /**
+     * Version 1 lacks this last byte. Its counter can be below existing rows, so it needs a scan.
+     */
+    private static final int FORMAT_VERSION = 2;
+
     static Reset decode(byte @Nullable [] value) {
       if (value == null) {
         return new Reset(0, 0, false);
       }
       ByteReader reader = CatalogKeys.openValue(value);
-      return new Reset(reader.readVarLong(), reader.readVarLong(), reader.readBoolean());
+      return new Reset(
+          reader.readVarLong(),
+          reader.readVarLong(),
+          reader.readBoolean() || reader.getRemaining() == 0);
     }
 
     byte[] encode() {
       ByteWriter writer = CatalogKeys.startValue().writeVarLong(recoveryEpoch);
-      return writer.writeVarLong(tableVersion).writeBoolean(needsScan).toByteArray();
+      return writer
+          .writeVarLong(tableVersion)
+          .writeBoolean(needsScan)
+          .writeByte(FORMAT_VERSION)
+          .toByteArray();
     }
   }
 
@@ -67,7 +79,7 @@ public record IdCounter(Status status, long highestReserved, long fence, long re
   static byte[] encodeResetArguments(CatalogTable table, boolean isNewTable) {
     ByteWriter writer =
         new ByteWriter().writeLong(table.definition().id()).writeLong(table.version());
-    return writer.writeLong(table.autoIncrementStart()).writeBoolean(isNewTable).toByteArray();
+    return writer.writeBoolean(isNewTable).toByteArray();
   }
 
   /**
@@ -78,17 +90,11 @@ public record IdCounter(Status status, long highestReserved, long fence, long re
     ByteReader reader = new ByteReader(arguments);
     long tableId = reader.readLong();
     long version = reader.readLong();
-    long start = reader.readLong();
     boolean isNewTable = reader.readBoolean();
-    byte[] counterKey = CatalogKeys.getCounterKey(tableId);
-    byte[] resetKey = CatalogKeys.getCounterResetKey(tableId);
-    boolean mayHaveHigherRows = CatalogKeys.decodeNumber(view.getForUpdate(counterKey)) >= start;
-    Reset previous = Reset.decode(view.getForUpdate(resetKey));
-    long epoch = view.getRecoveryEpoch();
-    boolean needsScan =
-        !isNewTable && (mayHaveHigherRows || previous.needsScan || previous.recoveryEpoch != epoch);
-    view.put(resetKey, new Reset(epoch, version, needsScan).encode());
-    view.delete(counterKey);
+    view.put(
+        CatalogKeys.getCounterResetKey(tableId),
+        new Reset(view.getRecoveryEpoch(), version, !isNewTable).encode());
+    view.delete(CatalogKeys.getCounterKey(tableId));
     view.delete(CatalogKeys.getFenceKey(tableId));
   }
 
@@ -138,7 +144,7 @@ public record IdCounter(Status status, long highestReserved, long fence, long re
     } else if (reset.needsScan && scannedMaximum == NOT_SCANNED) {
       status = Status.NEEDS_SCAN;
     } else if (reset.needsScan) {
-      counter = scannedMaximum;
+      counter = Math.max(stored, scannedMaximum);
       view.put(resetKey, new Reset(reset.recoveryEpoch, reset.tableVersion, false).encode());
     }
     if (status == Status.VALID && reservation.computeEnd(counter) != stored) {

@@ -1,5 +1,6 @@
 package io.cellgate.sql.execution;
 
+import io.cellgate.sql.SqlError;
 import io.cellgate.sql.catalog.StatementIds;
 import io.cellgate.sql.program.InsertProgram;
 import io.cellgate.sql.program.InsertProgram.IdSource;
@@ -133,8 +134,8 @@ final class InsertIds {
   }
 
   /**
-   * Gives the value of each row that was not inserted to the next row, as MySQL does. Returns
-   * whether that changed an inserted row, so that the statement must be repeated. It does so once.
+   * Gives the value of each row that did not store it to the next row, as MySQL does. Returns
+   * whether that changed a stored row, so that the statement must be repeated. It does so once.
    */
   boolean passUnusedIdsOn(InsertOutcome outcome) {
     if (!passesUnusedIdsOn) {
@@ -145,16 +146,27 @@ final class InsertIds {
     Deque<Long> unusedIds = new ArrayDeque<>();
     for (int index = 0; index < rows.size(); index++) {
       if (generatedRows.get(index)) {
+        boolean isUsed = outcome.usesGeneratedId(index, getId(index));
         unusedIds.add(getId(index));
-        changed |= outcome.isInserted(index) && unusedIds.size() > 1;
-        rows.get(index)[column] =
-            outcome.isInserted(index) ? unusedIds.removeFirst() : unusedIds.getFirst();
+        changed |= isUsed && unusedIds.size() > 1;
+        rows.get(index)[column] = isUsed ? unusedIds.removeFirst() : unusedIds.getFirst();
       } else if (outcome.isInserted(index)) {
         long explicitId = getExplicitId(index);
         unusedIds.removeIf(id -> id <= explicitId);
       }
     }
     return changed;
+  }
+
+  /** Throws error 1869, as MySQL does, if an update has stored the value of an inserted row. */
+  void checkUpdatedIds(InsertOutcome outcome) {
+    for (int index : generatedRows.stream().toArray()) {
+      if (outcome.isInserted(index) && outcome.hasAssignedId(getId(index))) {
+        throw SqlError.GENERATED_ID_TAKEN.toException(
+            "ON DUPLICATE KEY UPDATE assigned the AUTO_INCREMENT value %d, which was generated for row %d"
+                .formatted(getId(index), index + 1));
+      }
+    }
   }
 
   /**

@@ -5,13 +5,16 @@ import io.cellgate.sql.program.InsertResult.Action;
 import io.cellgate.sql.program.InsertResult.Conflict;
 import io.cellgate.sql.program.InsertResult.Failure;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Combines what the shards did with an INSERT's rows into what MySQL reports, row by row. */
 final class InsertOutcome {
   private final int rowCount;
   private final Map<Integer, Conflict> conflictsByIndex = new HashMap<>();
+  private final Set<Long> assignedIds = new HashSet<>();
   private @Nullable Failure failure;
 
   /** {@code failure} is that of a row which the router could not compute. */
@@ -24,6 +27,7 @@ final class InsertOutcome {
     result
         .conflicts()
         .forEach(conflict -> conflictsByIndex.put(conflict.rowNumber() - 1, conflict));
+    assignedIds.addAll(result.unclaimedIds());
     Failure other = result.failure();
     if (other != null && (failure == null || other.rowNumber() < failure.rowNumber())) {
       failure = other;
@@ -43,6 +47,18 @@ final class InsertOutcome {
     Conflict conflict = conflictsByIndex.get(index);
     return (failure == null || index < getLastReachedIndex())
         && (conflict == null || conflict.action() == Action.REPLACED);
+  }
+
+  /** Returns whether the statement has given {@code id} to a row other than by generating it. */
+  boolean hasAssignedId(long id) {
+    return assignedIds.contains(id);
+  }
+
+  /** Returns whether the row was inserted, or its update has stored its generated {@code id}. */
+  boolean usesGeneratedId(int index, long id) {
+    Conflict conflict = conflictsByIndex.get(index);
+    return isInserted(index)
+        || (conflict != null && conflict.action() == Action.UPDATED && conflict.id() == id);
   }
 
   long getHighestUpdatedId() {

@@ -1,6 +1,7 @@
 package io.cellgate.sql.execution;
 
 import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
@@ -30,6 +31,7 @@ abstract class WriteExecution extends StepwiseExecution {
   private final NavigableMap<Integer, Deque<ShardRequest>> requestsByShard = new TreeMap<>();
   private final List<Long> unclaimedIds = new ArrayList<>(0);
   private @Nullable StatementIds statementIds;
+  private @Nullable DatabaseException rowError;
   private long changedRows;
   private long matchedRows;
   private boolean prepared;
@@ -50,6 +52,9 @@ abstract class WriteExecution extends StepwiseExecution {
     WriteResult result = WriteResult.readFrom(output);
     changedRows += result.changedRows();
     matchedRows += result.matchedRows();
+    if (rowError == null) {
+      rowError = result.failure();
+    }
     return result.unclaimedIds();
   }
 
@@ -115,10 +120,12 @@ abstract class WriteExecution extends StepwiseExecution {
   final boolean runStep() {
     if (!prepared) {
       prepared = prepareRequests();
-    } else if (!requestsByShard.isEmpty()) {
+    } else if (rowError == null && !requestsByShard.isEmpty()) {
       sendNextRequests();
     } else if (!unclaimedIds.isEmpty()) {
       getStatementIds().claim(List.copyOf(unclaimedIds), awaitResult(_ -> unclaimedIds.clear()));
+    } else if (rowError != null) {
+      throw rowError;
     } else if (rollBackForRepetition()) {
       prepared = false;
       isCommitDeferred = false;

@@ -2,6 +2,7 @@ package io.cellgate.sql.program;
 
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.Warnings;
 import io.cellgate.sql.schema.StoredRow;
 import io.cellgate.sql.schema.TableDefinition;
@@ -59,7 +60,11 @@ final class ModifyPage implements PageWriter {
 
   @Override
   public void finishPage() {
-    new WriteResult(changedRows, matchedRows, unclaimedIds).writeTo(output);
+    writeResult(null);
+  }
+
+  void writeResult(@Nullable DatabaseException failure) {
+    new WriteResult(changedRows, matchedRows, unclaimedIds, failure).writeTo(output);
   }
 
   @Override

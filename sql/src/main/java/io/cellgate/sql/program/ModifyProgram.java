@@ -2,6 +2,7 @@ package io.cellgate.sql.program;
 
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.shard.LockMode;
 import io.cellgate.core.shard.Locking;
 import io.cellgate.core.shard.ShardProgram;
@@ -23,11 +24,26 @@ public record ModifyProgram(TableScan scan, @Nullable RowUpdate update) implemen
     ModifyPage page =
         new ModifyPage(
             new TableWriter(scan.getDefinition(), view), update, scanArguments, budget, output);
-    byte[] next =
-        new JoinScanner(
-                List.of(scan.withLocking(getLocking())), false, view, scanArguments, budget, page)
-            .scanPage(continuation);
-    return next == null && page.defersCommit() ? WriteResult.COMMIT_DEFERRED : next;
+    try {
+      byte[] next =
+          new JoinScanner(
+                  List.of(scan.withLocking(getLocking())), false, view, scanArguments, budget, page)
+              .scanPage(continuation);
+      return next == null && page.defersCommit() ? WriteResult.COMMIT_DEFERRED : next;
+    } catch (DatabaseException e) {
+      if (!assignsIds() || !InsertResult.isRowError(e)) {
+        throw e;
+      }
+      // As in InnoDB, the values that earlier rows got raise the counter even though the statement
+      // fails.
+      page.writeResult(e);
+      return WriteResult.COMMIT_DEFERRED;
+    }
+  }
+
+  private boolean assignsIds() {
+    return update != null
+        && update.assignsAny(List.of(scan.getDefinition().findAutoIncrementColumn()));
   }
 
   /** As in InnoDB, only an UPDATE that scans the table has semi-consistent reads. */

@@ -40,7 +40,8 @@ final class SplittableModify implements SplittableProgram {
     new WriteResult(
             earlier.changedRows() + later.changedRows(),
             earlier.matchedRows() + later.matchedRows(),
-            ids)
+            ids,
+            later.failure())
         .writeTo(output);
     Warnings warnings = new Warnings();
     warnings.addFromPage(first.output());

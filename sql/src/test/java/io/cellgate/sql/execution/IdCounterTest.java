@@ -3,6 +3,8 @@ package io.cellgate.sql.execution;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.program.PageLimits;
 import java.util.NavigableMap;
 import java.util.stream.Collectors;
@@ -38,6 +40,67 @@ class IdCounterTest {
     database.run(write);
     assertThat(database.cluster.getBatches()).hasSize(1);
     assertThat(database.cluster.getOperations()).doesNotContain("commit");
+  }
+
+  @Test
+  void secondResetContinuesAboveExistingRows() {
+    database.run("INSERT INTO t (buyer) VALUES (1), (2), (3)");
+    database.run("ALTER TABLE t AUTO_INCREMENT = 5000000");
+    database.run("ALTER TABLE t AUTO_INCREMENT = 1");
+    database.run("INSERT INTO t (buyer) VALUES (4)");
+
+    assertThat(database.run("SELECT id FROM t WHERE buyer = 4")).containsExactly("4");
+  }
+
+  @Test
+  void counterThatAnEarlierReleaseResetTooLowIsRepaired() {
+    database.run("INSERT INTO t (buyer) VALUES (1), (2), (3)");
+    database.run("ALTER TABLE t AUTO_INCREMENT = 1");
+    long tableId = database.catalogCache.getCatalog().findTable("app", "t").id();
+    byte[] resetKey = new ByteWriter().writeByte(0).writeByte('r').writeLong(tableId).toByteArray();
+    int counterShard = Math.floorMod(tableId, SHARD_COUNT);
+    NavigableMap<byte[], byte[]> entries = database.cluster.getEntries(counterShard);
+    // Catalog format 1, recovery epoch 0, table version 7, no scan needed.
+    assertThat(entries.put(resetKey, new byte[] {1, 0, 7, 0})).isNotNull();
+    database.cluster.replaceEntries(counterShard, entries);
+    database.run("INSERT INTO t (buyer) VALUES (4)");
+
+    assertThat(database.run("SELECT id FROM t WHERE buyer = 4")).containsExactly("4");
+  }
+
+  @Test
+  void upsertDoesNotPassOnAnIdThatItsUpdateStored() {
+    runUpsert("VALUES(id)");
+
+    assertThat(database.run("SELECT id FROM u ORDER BY buyer")).containsExactly("3", "2", "4", "5");
+  }
+
+  @Test
+  void upsertThatAssignsTheIdOfAnInsertedRowIsRefused() {
+    assertThatThrownBy(() -> runUpsert("4"))
+        .isInstanceOfSatisfying(
+            DatabaseException.class, error -> assertThat(error.getCode()).isEqualTo(1869));
+
+    assertThat(database.run("SELECT id FROM u ORDER BY buyer")).containsExactly("1", "2");
+  }
+
+  /** Updates buyer 1 and inserts two others, with the generated ids 3 to 5. */
+  private void runUpsert(String newId) {
+    database.run(
+        "CREATE TABLE u (id INT AUTO_INCREMENT, buyer INT, PRIMARY KEY (id, buyer), UNIQUE KEY (buyer)) PARTITION BY KEY (buyer)");
+    database.run("INSERT INTO u (buyer) VALUES (1), (2)");
+    database.run(
+        "INSERT INTO u (buyer) VALUES (1), (3), (4) ON DUPLICATE KEY UPDATE id = " + newId);
+  }
+
+  @Test
+  void failedUpdateMovesTheNextIdPastWhatItAssigned() {
+    database.run("INSERT INTO t (buyer) VALUES (1), (1)");
+    assertThatThrownBy(() -> database.run("UPDATE t SET id = 50"))
+        .hasMessageContaining("Duplicate entry");
+    database.run("INSERT INTO t (buyer) VALUES (1)");
+
+    assertThat(database.run("SELECT id FROM t ORDER BY id")).containsExactly("1", "2", "51");
   }
 
   @Test
