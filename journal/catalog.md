@@ -33,8 +33,7 @@ would then pair a new `SHOW CREATE TABLE` with old rows. Exports always had thei
   conflict, and one hot row would starve its batch. Listing keys and indexing them are separate transactions; the second
   only locks, so it queues behind writers and reads their newest version.
 - A writer that was planned before the index existed cannot be missed. If it prepares after the DDL's PREPARE on its shard,
-  its guard fails. If it prepared before, the key scan is a primary read and waits for it, even when its commit position
-  ends up above the DDL's.
+  its guard fails. If it prepared before, the key scan is a primary read and waits for it.
 - The backfill guards a marker row per index, not the table version, so that other ALTER TABLE statements do not abort it.
 - While a unique index is write-only, an entry can belong to another row with equal values. A writer must then delete the
   entry only if it points to its own row; otherwise deleting one of two duplicates loses the other's entry.

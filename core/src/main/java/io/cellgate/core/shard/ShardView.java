@@ -19,8 +19,9 @@ import org.jspecify.annotations.Nullable;
 public interface ShardView extends KeyValueReader {
   /**
    * Throws {@link io.cellgate.core.error.ClusterError#SCHEMA_CHANGED} unless {@code key} holds
-   * {@code expectedValue}. If the transaction writes, it commits only while that is still true,
-   * without locking the key. Programs guard the version of each table that they were planned for.
+   * {@code expectedValue}. If the transaction writes or locks, it commits only while that is still
+   * true on each shard where it does, without locking the key. Programs guard the version of each
+   * table that they were planned for.
    */
   void requireValue(byte[] key, byte[] expectedValue);
 

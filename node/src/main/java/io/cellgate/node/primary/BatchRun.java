@@ -11,6 +11,7 @@ import io.cellgate.core.shard.SplittableProgram;
 import io.cellgate.node.service.Call;
 import io.cellgate.node.service.NodeContext;
 import io.cellgate.node.state.Suspension;
+import io.cellgate.transport.protocol.Guard;
 import io.cellgate.transport.protocol.NodeLink;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
@@ -147,8 +148,13 @@ final class BatchRun {
       return false;
     }
     context.clock().observe(snapshot);
-    // A commit returns no rows, so it depends only on the transaction's locks.
+    // A commit returns no rows, so it depends only on the transaction's locks and guards.
     boolean onlyEnds = request.ends() && request.works().isEmpty();
+    if (onlyEnds && term.getCommits().hasChangedGuard(transaction)) {
+      term.abort(
+          transaction, CommitParticipant.createRollback(CommitParticipant.CHANGED_TABLE_REASON));
+      return false;
+    }
     if (snapshot > transaction.snapshot && !onlyEnds && !validator.validate(snapshot)) {
       term.abort(
           transaction,
@@ -240,6 +246,9 @@ final class BatchRun {
             && pages.stream().allMatch(page -> page.continuation() == null);
     if (error == null) {
       view.keepWrites(request.batch());
+    } else if (!error.hasCode(ClusterError.SCHEMA_CHANGED)) {
+      // An error such as a duplicate key is a result, which the client may rely on.
+      view.keepGuards();
     }
     TransactionId commitId = request.commitId();
     if (ends && commitId != null && transaction.hasWrites()) {
@@ -265,7 +274,8 @@ final class BatchRun {
             ends ? snapshot : validator.findValidPosition(request.batch()),
             views.stream().anyMatch(TransactionView::hasUnlockedReads),
             transaction.hasLocks(),
-            transaction.hasWrites());
+            transaction.hasWrites(),
+            listGuards());
     if (ends) {
       term.close(transaction);
     }
@@ -288,7 +298,14 @@ final class BatchRun {
             0,
             true,
             transaction.hasLocks(),
-            transaction.hasWrites()));
+            transaction.hasWrites(),
+            listGuards()));
+  }
+
+  private List<Guard> listGuards() {
+    List<Guard> guards = new ArrayList<>(transaction.guards.size());
+    transaction.guards.forEach((key, value) -> guards.add(new Guard(key.bytes(), value)));
+    return guards;
   }
 
   /** Passes a probe for {@code initiator} to the owners that this batch waits for. */

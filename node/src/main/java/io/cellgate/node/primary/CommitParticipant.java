@@ -1,6 +1,7 @@
 package io.cellgate.node.primary;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.codec.ByteKey;
 import io.cellgate.core.error.ClusterError;
@@ -13,6 +14,7 @@ import io.cellgate.node.state.Intent;
 import io.cellgate.node.state.IntentIndex;
 import io.cellgate.node.state.ShardState;
 import io.cellgate.replication.LogEntry;
+import io.cellgate.replication.RecoveryEpoch;
 import io.cellgate.replication.ReplicatedLog;
 import io.cellgate.storage.Write;
 import io.cellgate.transport.protocol.Reply;
@@ -22,10 +24,12 @@ import io.cellgate.transport.protocol.TransactionId;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +44,11 @@ final class CommitParticipant {
    */
   private static final long CLOSE_DELAY_NANOS = MILLISECONDS.toNanos(10);
 
+  /** No forced recovery ends this soon after a PREPARE that it discards. */
+  private static final long MIN_RECOVERY_NANOS = SECONDS.toNanos(5);
+
+  static final String CHANGED_TABLE_REASON = "a table definition changed during the transaction";
+
   /** Work that waits for the entry {@code index} to be applied. */
   private record Continuation(long index, long sequence, Runnable onApplied, Runnable onDeposed) {}
 
@@ -52,6 +61,10 @@ final class CommitParticipant {
   private final IntentIndex unapplied = new IntentIndex();
   private final Map<TransactionId, Long> unappliedIndexes = new HashMap<>();
   private final Map<TransactionId, Unresolved> unresolved = new HashMap<>();
+
+  /** Those of {@link #unresolved} that have an appended seal. */
+  private final Set<TransactionId> sealedIds = new HashSet<>();
+
   private final PriorityQueue<Continuation> continuations =
       new PriorityQueue<>(
           Comparator.comparingLong(Continuation::index).thenComparingLong(Continuation::sequence));
@@ -82,6 +95,9 @@ final class CommitParticipant {
       command.lockedKeys().forEach(key -> locks.grant(key, LockMode.EXCLUSIVE, owner));
       command.rangeLocks().forEach(lock -> locks.grant(lock, owner));
       addUnresolved(command.id(), owner, writes, prepared.intent().getPosition());
+      if (state.isSealed(command.id())) {
+        sealedIds.add(command.id());
+      }
     }
     this.releasePosition = state.getClosedPosition();
   }
@@ -134,8 +150,7 @@ final class CommitParticipant {
     String abortReason = findAbortReason(transaction, id);
     if (abortReason != null) {
       locks.releaseAll(transaction.owner);
-      call.fail(
-          ClusterError.CONFLICT, "Rolled back: " + abortReason + "; try restarting transaction");
+      call.reply(createRollback(abortReason));
       return;
     }
     Command.WriteSet writeSet = transaction.getWriteSet();
@@ -186,15 +201,57 @@ final class CommitParticipant {
     if (hasRecord(id) || id.position() < appendedWatermark) {
       return "the commit arrived after recovery had fenced it";
     }
+    return hasChangedGuard(transaction) ? CHANGED_TABLE_REASON : null;
+  }
+
+  static Reply createRollback(String reason) {
+    return new Reply.Failed(
+        ClusterError.CONFLICT, "Rolled back: " + reason + "; try restarting transaction");
+  }
+
+  /**
+   * Returns whether the last logged write to a guarded key has another value, decided or not. An
+   * undecided write of the expected value is the DDL that the transaction has seen on another
+   * shard.
+   */
+  boolean hasChangedGuard(OpenTransaction transaction) {
     for (Map.Entry<ByteKey, byte[]> guard : transaction.guards.entrySet()) {
       byte[] key = guard.getKey().bytes();
-      if (unapplied.findBlocking(key, Long.MAX_VALUE) != null
-          || state.getInDoubt().findBlocking(key, Long.MAX_VALUE) != null
-          || !Arrays.equals(state.getVersions().get(key, Long.MAX_VALUE), guard.getValue())) {
-        return "a table definition changed during the transaction";
+      IntentIndex.Entry last = unapplied.findLastWrite(key);
+      if (last == null) {
+        last = state.getInDoubt().findLastWrite(key);
+      }
+      byte[] value =
+          last == null ? state.getVersions().get(key, Long.MAX_VALUE) : last.write().value();
+      if (!Arrays.equals(value, guard.getValue())) {
+        return true;
       }
     }
-    return null;
+    return false;
+  }
+
+  /**
+   * Applies a router's decision, unless its votes may be older than a forced recovery: that of
+   * another participant, which led to a seal, or that of this shard, which raised the watermark.
+   * {@link InDoubtRecovery} then decides.
+   */
+  void resolveForRouter(Request.Resolve request) {
+    TransactionId id = request.commitId();
+    if (!isSealed(id) && id.position() >= appendedWatermark) {
+      resolve(id, request.commitPosition());
+    }
+  }
+
+  /** Logs a fence after the PREPARE of {@code id}, unless it has a RESOLVE. Idempotent. */
+  void sealVote(TransactionId id) {
+    if (isUnresolved(id) && sealedIds.add(id)) {
+      appendRecord(id, new Command.Fence(id));
+    }
+  }
+
+  /** Returns whether the PREPARE of {@code id} has an appended seal, and no appended RESOLVE. */
+  boolean isSealed(TransactionId id) {
+    return sealedIds.contains(id);
   }
 
   /** Appends the RESOLVE of a decided transaction and passes its locks on. Idempotent. */
@@ -203,6 +260,7 @@ final class CommitParticipant {
     if (transaction == null) {
       return;
     }
+    sealedIds.remove(id);
     // The next writer of these rows must land above their commit position.
     context.clock().observe(commitPosition);
     LogEntry entry = context.log().append(new Command.Resolve(id, commitPosition).encode());
@@ -221,10 +279,23 @@ final class CommitParticipant {
   void queryStatus(Call call, Request.GetTransactionStatus request) {
     TransactionId id = request.commitId();
     if (!hasRecord(id) && !state.getOutcomes().mayBeExpired(id, request.crossShard())) {
-      appendRecord(id, new Command.Fence(id));
-      context.counters().getCounter("node_fences_total").increment();
+      if (request.crossShard() && mayPrecedeRecovery(id)) {
+        awaitRecord(id, expireOutcomes(new Command.ExpireOutcomes(id.position() + 1, List.of())));
+      } else {
+        appendRecord(id, new Command.Fence(id));
+        context.counters().getCounter("node_fences_total").increment();
+      }
     }
     replyWithOutcome(call, id);
+  }
+
+  /**
+   * Returns whether a forced recovery may have discarded a PREPARE of {@code id}. Its watermark can
+   * be too low to tell: replicas that recover in isolation have the clock of their old disks.
+   */
+  private boolean mayPrecedeRecovery(TransactionId id) {
+    return RecoveryEpoch.fromTerm(state.getApplied().term()) > 0
+        && context.clock().getPosition() - id.position() > MIN_RECOVERY_NANOS;
   }
 
   /**
@@ -285,9 +356,14 @@ final class CommitParticipant {
     List<byte[]> payloads = Fragments.split(command, context.limits().maxEntryBytes());
     payloads.subList(0, payloads.size() - 1).forEach(context.log()::append);
     LogEntry entry = context.log().append(payloads.getLast());
-    unappliedIndexes.put(id, entry.index());
-    whenApplied(entry.index(), () -> unappliedIndexes.remove(id), () -> {});
+    awaitRecord(id, entry.index());
     return entry;
+  }
+
+  /** Delays the answers about {@code id} until the entry {@code index} is applied. */
+  private void awaitRecord(TransactionId id, long index) {
+    unappliedIndexes.put(id, index);
+    whenApplied(index, () -> unappliedIndexes.remove(id, index), () -> {});
   }
 
   private void addUnapplied(LogEntry entry, Intent intent, List<Write> writes) {

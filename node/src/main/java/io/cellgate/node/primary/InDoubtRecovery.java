@@ -1,5 +1,6 @@
 package io.cellgate.node.primary;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -13,13 +14,19 @@ import io.cellgate.transport.protocol.PrepareVotes;
 import io.cellgate.transport.protocol.Reply.Outcome;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.TransactionId;
-import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
+import java.util.SequencedSet;
 
-/** Decides the transactions whose RESOLVE is overdue by asking their other participants. */
+/**
+ * Decides the transactions whose RESOLVE is overdue by asking their other participants.
+ *
+ * <p>A participant that no longer knows a transaction may have lost its PREPARE in a forced
+ * recovery, after someone counted that vote. So the others first seal their votes, and abort only
+ * once all have: from then on none can be the first to commit.
+ */
 final class InDoubtRecovery {
   private static final long MIN_RETRY_NANOS = MILLISECONDS.toNanos(100);
   private static final long MAX_RETRY_NANOS = SECONDS.toNanos(1);
@@ -39,11 +46,15 @@ final class InDoubtRecovery {
    */
   private static final int EARLIER_TERM_TIMEOUT_DIVISOR = 3;
 
-  /** Older votes are asked for again before they decide: a forced recovery may have undone them. */
+  /** Older votes are asked for again, to avoid a commit of which a forced recovery lost a part. */
   private static final long MAX_VOTE_AGE_NANOS = SECONDS.toNanos(3);
 
   private static final class StatusQuery {
     final List<Integer> participants;
+
+    /** Whether this shard's seal was applied before the query sent any request. */
+    final boolean isSealed;
+
     PrepareVotes votes;
     long votesExpiryNanoTime;
 
@@ -54,9 +65,10 @@ final class InDoubtRecovery {
     boolean isFirstAttempt = true;
 
     /** The shards that the present attempt has yet to ask. */
-    final Queue<Integer> unaskedShards = new ArrayDeque<>();
+    final SequencedSet<Integer> unaskedShards = new LinkedHashSet<>();
 
-    StatusQuery(List<Integer> participants, long nextAttemptNanoTime) {
+    StatusQuery(List<Integer> participants, boolean isSealed, long nextAttemptNanoTime) {
+      this.isSealed = isSealed;
       this.participants = participants;
       this.votes = new PrepareVotes(participants);
       this.votesExpiryNanoTime = nextAttemptNanoTime + maxVoteAgeNanos;
@@ -133,29 +145,36 @@ final class InDoubtRecovery {
     List<Integer> participants = prepared.command().participants();
     List<Integer> deciders = participants.subList(0, Math.min(DECIDER_COUNT, participants.size()));
     long delayNanos = (participants.size() - deciders.size()) * DELAY_PER_EXTRA_PARTICIPANT_NANOS;
-    StatusQuery statusQuery =
-        statusQueries.computeIfAbsent(id, _ -> new StatusQuery(participants, now + delayNanos));
+    boolean isSealed = context.state().isSealed(id);
+    StatusQuery statusQuery = statusQueries.get(id);
+    if (statusQuery == null || statusQuery.isSealed != isSealed) {
+      statusQuery = new StatusQuery(participants, isSealed, now + delayNanos);
+      statusQueries.put(id, statusQuery);
+    }
     boolean isWide = participants.size() > deciders.size();
     if (statusQuery.unaskedShards.isEmpty()) {
       if (now - statusQuery.nextAttemptNanoTime < 0) {
         return;
       }
       recordOutcome(
-          id,
-          context.spec().shard(),
-          new Outcome(Outcome.State.PREPARED, prepared.intent().getPosition()));
+          id, statusQuery, context.spec().shard(), requireNonNull(context.state().findOutcome(id)));
       // After a failover the other decider usually has the decision, so it is asked alone at first.
       boolean asksAll =
-          statusQuery.votes.hasExpiredVote()
+          isSealed
               || (deciders.contains(context.spec().shard())
                   && !(isWide && statusQuery.isFirstAttempt));
-      statusQuery.unaskedShards.addAll(asksAll ? statusQuery.votes.getUndecidedShards() : deciders);
+      // A decider that has voted can learn the outcome later, so every attempt asks it again.
+      statusQuery.unaskedShards.addAll(deciders);
+      if (asksAll) {
+        statusQuery.unaskedShards.addAll(statusQuery.votes.getUndecidedShards());
+      }
+      statusQuery.unaskedShards.remove(context.spec().shard());
       statusQuery.isFirstAttempt = false;
     }
     while (!statusQuery.unaskedShards.isEmpty() && (!isWide || budget.hasCapacity())) {
-      int shard = statusQuery.unaskedShards.remove();
+      int shard = statusQuery.unaskedShards.removeFirst();
       int oldLinkCount = links.size();
-      askShard(id, shard);
+      askShard(id, statusQuery, shard);
       if (isWide) {
         budget.recordRequests(topology.getReplicas(shard).size(), links.size() - oldLinkCount);
       }
@@ -168,22 +187,33 @@ final class InDoubtRecovery {
    * Asks all replicas at once: only the primary answers, and an unresponsive former one delays
    * nothing.
    */
-  private void askShard(TransactionId id, int shard) {
+  private void askShard(TransactionId id, StatusQuery statusQuery, int shard) {
     for (ReplicaSpec replica : topology.getReplicas(shard)) {
       getLink(replica.id())
           .call(
-              new Request.GetTransactionStatus(id, true),
+              statusQuery.isSealed
+                  ? new Request.SealVote(id)
+                  : new Request.GetTransactionStatus(id, true),
               reply -> {
                 if (reply instanceof Outcome outcome) {
-                  recordOutcome(id, shard, outcome);
+                  recordOutcome(id, statusQuery, shard, outcome);
                 }
               });
     }
   }
 
-  private void recordOutcome(TransactionId id, int shard, Outcome outcome) {
-    StatusQuery statusQuery = statusQueries.get(id);
-    if (statusQuery == null) {
+  private void recordOutcome(
+      TransactionId id, StatusQuery statusQuery, int shard, Outcome outcome) {
+    // An answer to a request from before the seal may be older than the forced recovery.
+    if (!statusQueries.containsKey(id) || statusQuery.isSealed != commits.isSealed(id)) {
+      return;
+    }
+    if (statusQuery.isSealed && outcome.state() == Outcome.State.PREPARED) {
+      // That shard has appended a RESOLVE, and answers with its outcome at a later attempt.
+      return;
+    }
+    if (!statusQuery.isSealed && outcome.state() == Outcome.State.EXPIRED) {
+      commits.sealVote(id);
       return;
     }
     statusQuery.votes.record(shard, outcome);

@@ -2,6 +2,7 @@ package io.cellgate.node.primary;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.cellgate.core.codec.ByteKey;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.topology.Topology;
@@ -63,8 +64,12 @@ public final class PrimaryTerm {
       case Request.ExecuteAndPrepare prepare ->
           new DirectPrepare(context, this, call, prepare).runPagesFrom(0);
       case Request.Commit commit -> commit(call, commit);
-      case Request.Resolve resolve -> commits.resolve(resolve.commitId(), resolve.commitPosition());
+      case Request.Resolve resolve -> commits.resolveForRouter(resolve);
       case Request.GetTransactionStatus queryStatus -> commits.queryStatus(call, queryStatus);
+      case Request.SealVote(TransactionId id) -> {
+        commits.sealVote(id);
+        commits.queryStatus(call, new Request.GetTransactionStatus(id, true));
+      }
       case Request.GetResolveReports _ -> call.reply(resolveReports.createReply());
       case Request.Rollback rollback -> {
         OpenTransaction transaction = findTransaction(call, rollback.owner());
@@ -132,6 +137,10 @@ public final class PrimaryTerm {
     OpenTransaction transaction = findTransaction(call, request.owner());
     if (transaction != null) {
       transaction.discardWritesFrom(request.firstDiscardedBatch());
+      request
+          .guards()
+          .forEach(
+              guard -> transaction.guards.putIfAbsent(new ByteKey(guard.key()), guard.value()));
       commit(call, transaction, request.commitId(), request.participants(), new byte[0]);
     } else if (commits.hasRecord(request.commitId())) {
       commits.replyWithOutcome(call, request.commitId());

@@ -38,10 +38,6 @@ final class TransactionView implements ShardView {
   private final OpenTransaction transaction;
   private final VersionStore versions;
   private final long snapshot;
-
-  /** Intents up to here block: they are in the snapshot, or may have been acknowledged already. */
-  private final long blockingPosition;
-
   private final PendingWrites writes;
   private final CurrentReader current;
   private final List<Supplier<KeyRange>> reads = new ArrayList<>();
@@ -54,7 +50,6 @@ final class TransactionView implements ShardView {
     this.transaction = transaction;
     this.versions = context.state().getVersions();
     this.snapshot = transaction.snapshot;
-    this.blockingPosition = Math.max(snapshot, transaction.uncertaintyLimit);
     this.requiredSnapshot = snapshot;
     this.writes = new PendingWrites(transaction);
     this.current = new CurrentReader(context, term, transaction, writes);
@@ -80,6 +75,10 @@ final class TransactionView implements ShardView {
   /** Keeps the guards too, which the commit of these writes depends on. */
   void keepWrites(int batch) {
     writes.addToTransaction(batch);
+    keepGuards();
+  }
+
+  void keepGuards() {
     guards.forEach(transaction.guards::putIfAbsent);
   }
 
@@ -93,7 +92,7 @@ final class TransactionView implements ShardView {
       return own.value();
     }
     reads.add(() -> KeyRange.ofKey(key));
-    return readAtSnapshot(key);
+    return readAtSnapshot(key, transaction.uncertaintyLimit);
   }
 
   @Override
@@ -101,8 +100,14 @@ final class TransactionView implements ShardView {
     if (isSerializable()) {
       return current.scan(range, descending, Locking.SHARED);
     }
-    Cursor committed = versions.scan(range, descending, snapshot, this::checkUncertainty);
+    Cursor committed =
+        versions.scan(
+            range,
+            descending,
+            snapshot,
+            chain -> checkUncertainty(chain, transaction.uncertaintyLimit));
     Cursor merged = writes.mergeInto(committed, range, descending);
+    long blockingPosition = getBlockingPosition(transaction.uncertaintyLimit);
     Cursor decided =
         context.state().getInDoubt().guard(merged, range, descending, blockingPosition);
     var cursor =
@@ -117,7 +122,12 @@ final class TransactionView implements ShardView {
   @Override
   public void requireValue(byte[] key, byte[] expectedValue) {
     Write own = writes.find(key);
-    if (Arrays.equals(own == null ? readAtSnapshot(key) : own.value(), expectedValue)) {
+    // Current rows belong to the table version of the statement's start, however old the snapshot.
+    long limit =
+        transaction.statement.needsCurrentGuards()
+            ? transaction.statementLimit
+            : transaction.uncertaintyLimit;
+    if (Arrays.equals(own == null ? readAtSnapshot(key, limit) : own.value(), expectedValue)) {
       if (own == null) {
         guards.putIfAbsent(new ByteKey(key), expectedValue);
       }
@@ -184,19 +194,25 @@ final class TransactionView implements ShardView {
     current.lockKey(new LockRequest(write.key(), LockMode.EXCLUSIVE, write.value() != null));
   }
 
-  private byte @Nullable [] readAtSnapshot(byte[] key) {
+  private byte @Nullable [] readAtSnapshot(byte[] key, long uncertaintyLimit) {
+    long blockingPosition = getBlockingPosition(uncertaintyLimit);
     context.state().getInDoubt().check(key, blockingPosition);
     commits.getUnapplied().check(key, blockingPosition);
     VersionChain chain = versions.findChain(key);
     if (chain != null) {
-      checkUncertainty(chain);
+      checkUncertainty(chain, uncertaintyLimit);
     }
     return versions.get(key, snapshot);
   }
 
-  private void checkUncertainty(VersionChain chain) {
+  /** Intents up to here block: they are in the snapshot, or may have been acknowledged already. */
+  private long getBlockingPosition(long uncertaintyLimit) {
+    return Math.max(snapshot, uncertaintyLimit);
+  }
+
+  private void checkUncertainty(VersionChain chain, long uncertaintyLimit) {
     for (Version version = chain.findAbove(snapshot);
-        version != null && version.localPosition() <= transaction.uncertaintyLimit;
+        version != null && version.localPosition() <= uncertaintyLimit;
         version = chain.findAbove(version.commitPosition())) {
       requireSnapshot(version.commitPosition());
     }

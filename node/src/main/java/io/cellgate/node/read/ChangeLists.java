@@ -38,7 +38,7 @@ final class ChangeLists {
     }
     List<Version> versions =
         state.getVersions().findVersionsAbove(knownPosition, limits.maxChanges());
-    if (versions == null) {
+    if (versions == null || knownPosition < state.getLastSealPosition()) {
       return new Reply.Changes(false, end, freshnessFloor, recoveryEpoch, List.of(), inDoubt);
     }
     List<KeyChange> changes = new ArrayList<>(versions.size());

@@ -140,7 +140,10 @@ public sealed interface Command {
     }
   }
 
-  /** Makes a later commit or PREPARE of {@code id} impossible. */
+  /**
+   * Makes a later commit or PREPARE of {@code id} impossible. After a PREPARE it is a
+   * <em>seal</em>, which voids that vote and stays until the RESOLVE.
+   */
   record Fence(TransactionId id) implements Command {
     static final int TAG = 4;
 

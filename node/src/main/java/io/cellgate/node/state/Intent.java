@@ -79,6 +79,10 @@ public final class Intent {
     notifyWaiters();
   }
 
+  void markUndecided() {
+    commitPosition = UNDECIDED;
+  }
+
   /** Returns whether no earlier call passed a cut as high as {@code cutPosition}. */
   public boolean raiseLookupPosition(long cutPosition) {
     boolean raised = cutPosition > lookupPosition;

@@ -157,6 +157,19 @@ public final class IntentIndex {
     };
   }
 
+  /** Returns the write to {@code key} with the highest position, decided or not, or null. */
+  public @Nullable Entry findLastWrite(byte[] key) {
+    Deque<Entry> entries = getEntriesByKey().get(key);
+    Entry last = entries == null ? null : entries.getLast();
+    for (Intent intent : largeIntents) {
+      Write write = intent.findWrite(key);
+      if (write != null && (last == null || intent.getPosition() > last.intent().getPosition())) {
+        last = new Entry(intent, write);
+      }
+    }
+    return last;
+  }
+
   /** Returns the newest write to {@code key} whose commit position is known, or null. */
   public @Nullable Entry findNewestDecided(byte[] key) {
     Entry newest = findNewestIndexed(key);

@@ -51,6 +51,7 @@ public final class ShardState {
   private Fragments fragments;
   private EntryId applied;
   private long closedPosition;
+  private long lastSealPosition;
   private @Nullable Unfinished unfinished;
 
   public ShardState(Engine engine, RowCache rowCache) {
@@ -189,8 +190,14 @@ public final class ShardState {
             .add(outcomes.addLogged(id, commitPosition, transaction.command().participants()));
         inDoubt.remove(transaction.intent());
       }
-      case Command.Fence fence ->
-          change.metadata().add(outcomes.addLogged(fence.id(), Request.Resolve.ABORTED, List.of()));
+      case Command.Fence(TransactionId id) -> {
+        change.metadata().add(outcomes.addLogged(id, Request.Resolve.ABORTED, List.of()));
+        Prepared sealed = prepared.get(id);
+        if (sealed != null) {
+          sealed.intent().markUndecided();
+          lastSealPosition = position;
+        }
+      }
       case Command.ExpireOutcomes(long watermark, List<TransactionId> ids) ->
           change.metadata().addAll(outcomes.expireOutcomes(watermark, ids));
       case Command.Watermark(long watermark) ->
@@ -204,7 +211,7 @@ public final class ShardState {
    */
   public void recordCommit(TransactionId id, long commitPosition) {
     Prepared transaction = prepared.get(id);
-    if (transaction != null) {
+    if (transaction != null && !isSealed(id)) {
       proofs.recordResolvedCommit(transaction.intent().getPosition(), commitPosition);
       transaction.intent().markCommitted(commitPosition);
     }
@@ -242,9 +249,25 @@ public final class ShardState {
   /** Returns this shard's record of {@code id}, or null if it has none. */
   public @Nullable Outcome findOutcome(TransactionId id) {
     Prepared transaction = prepared.get(id);
-    return transaction == null
-        ? outcomes.find(id)
+    if (transaction == null) {
+      return outcomes.find(id);
+    }
+    return isSealed(id)
+        ? Outcome.EXPIRED
         : new Outcome(Outcome.State.PREPARED, transaction.intent().getPosition());
+  }
+
+  /** Returns whether {@code id} has a PREPARE, then a fence, and no RESOLVE. */
+  public boolean isSealed(TransactionId id) {
+    return prepared.containsKey(id) && outcomes.find(id) != null;
+  }
+
+  /**
+   * Returns the position of the last seal. A read below it may have returned rows that {@link
+   * #recordCommit} revealed, and that no later entry lists as changed if the transaction aborts.
+   */
+  public long getLastSealPosition() {
+    return lastSealPosition;
   }
 
   public EntryId getApplied() {

@@ -11,6 +11,7 @@ import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.router.cluster.ClusterClient;
 import io.cellgate.router.routing.RecentWrites;
+import io.cellgate.transport.protocol.Guard;
 import io.cellgate.transport.protocol.NodeLink;
 import io.cellgate.transport.protocol.PrepareVotes;
 import io.cellgate.transport.protocol.Reply;
@@ -58,12 +59,12 @@ final class CommitDriver {
     this.callback = callback;
   }
 
-  void commit(TransactionId owner, List<Participant> participants) {
+  void commit(TransactionId owner, List<Participant> participants, List<Guard> guards) {
     for (Participant participant : participants) {
       callShard(
           participant.shard,
           requireNonNull(participant.link),
-          new Request.Commit(owner, commitId, participant.firstDiscardedBatch, shards));
+          new Request.Commit(owner, commitId, participant.firstDiscardedBatch, shards, guards));
     }
     timer = client.getLoop().schedule(CHECK_INTERVAL_NANOS, this::queryStatus);
   }

@@ -1,8 +1,10 @@
 package io.cellgate.router.commit;
 
+import io.cellgate.transport.protocol.Guard;
 import io.cellgate.transport.protocol.NodeLink;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a router knows about its transaction on one shard. */
@@ -26,6 +28,7 @@ final class Participant {
 
   boolean hasLocks;
   boolean hasWrites;
+  List<Guard> guards = List.of();
 
   /** A rollback to a savepoint that travels with the next request. */
   int firstDiscardedBatch = NO_BATCH;
@@ -39,6 +42,7 @@ final class Participant {
     validPosition = reply.validPosition();
     hasLocks = reply.hasLocks();
     hasWrites = reply.hasWrites();
+    guards = reply.guards();
     firstDiscardedBatch = NO_BATCH;
   }
 

@@ -2,6 +2,7 @@ package io.cellgate.router.commit;
 
 import static java.util.Objects.requireNonNull;
 
+import io.cellgate.core.codec.ByteKey;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
@@ -12,9 +13,11 @@ import io.cellgate.core.shard.Transaction;
 import io.cellgate.core.shard.TransactionOptions;
 import io.cellgate.router.cluster.ClusterClient;
 import io.cellgate.router.commit.Batch.Ending;
+import io.cellgate.transport.protocol.Guard;
 import io.cellgate.transport.protocol.Reply.Outcome;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.TransactionId;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -157,6 +160,7 @@ public final class PrimaryTransaction implements Transaction {
 
   private void commitWrites(Callback<Long> callback) {
     List<Participant> voters = getLockHolders();
+    List<Guard> guards = collectGuards();
     voters.forEach(voter -> participants.remove(voter.shard));
     close();
     client.getMetrics().getCommits(voters.size() > 1).increment();
@@ -172,7 +176,16 @@ public final class PrimaryTransaction implements Transaction {
             client.createId(),
             voters.stream().map(voter -> voter.shard).toList(),
             onOutcome)
-        .commit(id, voters);
+        .commit(id, voters, guards);
+  }
+
+  /** Returns one guard for each key that the transaction has guarded on any shard. */
+  private List<Guard> collectGuards() {
+    Map<ByteKey, Guard> guards = new LinkedHashMap<>();
+    for (Participant participant : participants.values()) {
+      participant.guards.forEach(guard -> guards.putIfAbsent(new ByteKey(guard.key()), guard));
+    }
+    return List.copyOf(guards.values());
   }
 
   @Override

@@ -32,7 +32,7 @@ public enum CommitStep {
       case Request.Commit commit -> commit.participants().size() == 1 ? COMMIT : PREPARE;
       case Request.ExecuteAndPrepare _ -> PREPARE;
       case Reply.Outcome _ -> OUTCOME;
-      case Request.GetTransactionStatus _ -> GET_TRANSACTION_STATUS;
+      case Request.GetTransactionStatus _, Request.SealVote _ -> GET_TRANSACTION_STATUS;
       case Request.Resolve _ -> RESOLVE;
       default -> null;
     };

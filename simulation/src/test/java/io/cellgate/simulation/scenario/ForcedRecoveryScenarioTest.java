@@ -18,11 +18,14 @@ import io.cellgate.simulation.runtime.Machine;
 import io.cellgate.simulation.runtime.SimulatedProcess;
 import io.cellgate.simulation.workload.ListProgram;
 import io.cellgate.simulation.workload.Row;
+import io.cellgate.transport.protocol.NodeLink;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.RetentionOptions;
+import io.cellgate.transport.protocol.TransactionId;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -33,6 +36,8 @@ final class ForcedRecoveryScenarioTest extends Scenario {
   private static final Row Z = new Row(2, 0);
 
   private List<DataDirectory> backups;
+  private TransactionId commitId;
+  private long commitPosition;
 
   ForcedRecoveryScenarioTest() {
     super(ClusterConfig.createDefault(3));
@@ -103,15 +108,7 @@ final class ForcedRecoveryScenarioTest extends Scenario {
   @Test
   void participantInDoubtCommitsWhatAnotherHasCommitted() {
     Cancellable partition = separateShards(0, 2);
-    injectFaultAt(
-        CommitStep.RESOLVE,
-        1,
-        router -> {
-          cluster.getNodes(1).forEach(Member::losePower);
-          router.kill();
-        });
-    start("a", planWrite(X, Y, Z));
-    runForMillis(2000);
+    resolveOnlyOnShardZero();
     recoverFromBackups();
     assertThat(cluster.findPrimary(2).findStatus().inDoubt()).hasSize(1);
     partition.cancel();
@@ -133,5 +130,197 @@ final class ForcedRecoveryScenarioTest extends Scenario {
     runForMillis(10_000);
 
     assertThat(countCommittedWrites(X, Y, Z)).containsExactly(0, 0, 0);
+  }
+
+  /** Leaves a write in doubt on all shards. The caller has separated some of them. */
+  private void prepareOnAllShards(Consumer<SimulatedProcess> routerFault) {
+    cluster
+        .getNetwork()
+        .addSendListener((_, _, message) -> {
+          if (message instanceof NodeLink.Frame frame
+              && frame.body() instanceof Request.GetTransactionStatus request) {
+            commitId = request.commitId();
+          }
+        });
+    injectFaultAt(CommitStep.PREPARE, 3, routerFault);
+    start("a", planWrite(X, Y, Z));
+    runForMillis(3000);
+    commitPosition = cluster.findPrimary(0).findStatus().closedPosition();
+    assertThat(countInDoubt(0)).isOne();
+  }
+
+  private int countInDoubt(int shard) {
+    return cluster.findPrimary(shard).findStatus().inDoubt().size();
+  }
+
+  private void sendFromRouter(Request decision, HostedReplica replica) {
+    getRouter("b").call(replica, List.of(decision), _ -> {});
+    runForMillis(500);
+  }
+
+  private void sendResolve(int shard) {
+    sendFromRouter(new Request.Resolve(commitId, commitPosition), cluster.findPrimary(shard));
+  }
+
+  private void isolateShardOne() {
+    addFault(separateShards(0, 1));
+    addFault(separateShards(1, 2));
+  }
+
+  private void assertCommittedWritesAfterHealing(Integer... counts) {
+    heal();
+    runForMillis(5000);
+    assertThat(countCommittedWrites(X, Y, Z)).containsExactly(counts);
+  }
+
+  @Test
+  void oldVoteDoesNotAbortWhatARouterHasCommittedElsewhere() {
+    isolateShardOne();
+    prepareOnAllShards(SimulatedProcess::kill);
+    sendResolve(2);
+    recoverFromBackups();
+
+    assertCommittedWritesAfterHealing(1, 0, 1);
+  }
+
+  @Test
+  void oldVoteDoesNotAbortWhatAnotherShardHasCommittedOnVotes() {
+    addFault(separateShards(0, 1));
+    Cancellable partition = separateShards(1, 2);
+    Set<Machine> shardOne = SimulatedCluster.getMachines(cluster.getNodes(1));
+    Machine router = getRouter("a").getMachine();
+    prepareOnAllShards(_ ->
+        addFault(
+            cluster
+                .getNetwork()
+                .partition(
+                    (sender, receiver) -> shardOne.contains(sender) && receiver.equals(router))));
+    partition.cancel();
+    simulation.waitUntilSolved(() -> countInDoubt(2) > 0 ? "shard 2 is in doubt" : null);
+    recoverFromBackups();
+
+    assertCommittedWritesAfterHealing(1, 0, 1);
+  }
+
+  @Test
+  void oldVoteOfAnUnreachableShardCommitsNothing() {
+    Cancellable partition = separateShards(0, 2);
+    addFault(separateShards(1, 2));
+    prepareOnAllShards(SimulatedProcess::kill);
+    addFault(separateShards(0, 1));
+    recoverFromBackups();
+    partition.cancel();
+    runForMillis(3000);
+
+    assertCommittedWritesAfterHealing(0, 0, 0);
+  }
+
+  @Test
+  void deciderLearnsACommitFromTheOtherWhileAShardIsUnreachable() {
+    addFault(separateShards(0, 2));
+    addFault(separateShards(1, 2));
+    prepareOnAllShards(SimulatedProcess::kill);
+    sendResolve(1);
+    runForMillis(2000);
+
+    assertThat(countInDoubt(0)).isZero();
+    assertCommittedWritesAfterHealing(1, 1, 1);
+  }
+
+  /** Shard 2 learns of the recovery and aborts. Shard 0 stays in doubt until {@link #heal}. */
+  private void abortOnlyOnShardTwo(Runnable beforeAbort) {
+    addFault(separateShards(0, 1));
+    Cancellable partition = separateShards(1, 2);
+    prepareOnAllShards(SimulatedProcess::kill);
+    recoverFromBackups();
+    beforeAbort.run();
+    partition.cancel();
+    simulation.waitUntilSolved(() -> countInDoubt(2) > 0 ? "shard 2 is in doubt" : null);
+    addFault(separateShards(0, 2));
+    runForMillis(500);
+    assertThat(countInDoubt(0)).isOne();
+  }
+
+  @Test
+  void delayedResolveIsIgnoredAfterAnotherShardAborted() {
+    abortOnlyOnShardTwo(() -> {});
+    sendResolve(0);
+
+    assertCommittedWritesAfterHealing(0, 0, 0);
+  }
+
+  @Test
+  void sealOutlastsOutcomeCollectionAndAFailover() {
+    abortOnlyOnShardTwo(() -> {});
+    runForMillis(40_000);
+    getNode(0, 0).losePower();
+    simulation.waitUntilSolved(() -> cluster.findPrimary(0) == null ? "no primary" : null);
+    sendResolve(0);
+
+    assertThat(
+            callDirectly(cluster.findPrimary(0), new Request.GetTransactionStatus(commitId, true)))
+        .isInstanceOfSatisfying(
+            Reply.Outcome.class,
+            outcome -> assertThat(outcome.state()).isEqualTo(Reply.Outcome.State.EXPIRED));
+    assertCommittedWritesAfterHealing(0, 0, 0);
+  }
+
+  @Test
+  void followerForgetsACommitThatARouterLookedUp() {
+    HostedReplica follower = getReplica(0, 4);
+    Runnable sendLookupResult =
+        () -> sendFromRouter(new Request.Committed(commitId, commitPosition), follower);
+    long[] cachedPosition = new long[1];
+    abortOnlyOnShardTwo(() -> {
+      sendLookupResult.run();
+      cachedPosition[0] = follower.findStatus().closedPosition();
+      assertThat(readAtClosedPosition(follower)).isInstanceOf(Reply.Rows.class);
+    });
+    Request.ReadOptions options =
+        new Request.ReadOptions(cachedPosition[0], Cluster.MAX_STALENESS_NANOS, 0);
+    assertThat(callDirectly(follower, new Request.GetChanges(options, cachedPosition[0])))
+        .isInstanceOfSatisfying(
+            Reply.Changes.class, changes -> assertThat(changes.isComplete()).isFalse());
+    assertThat(readAtClosedPosition(follower)).isNotInstanceOf(Reply.Rows.class);
+    sendLookupResult.run();
+    assertThat(readAtClosedPosition(follower)).isNotInstanceOf(Reply.Rows.class);
+
+    assertCommittedWritesAfterHealing(0, 0, 0);
+  }
+
+  private Reply readAtClosedPosition(HostedReplica replica) {
+    return readDirectly(
+        replica, replica.findStatus().closedPosition(), Request.ReadOptions.UNCHECKED);
+  }
+
+  @Test
+  void shardThatRecoversInIsolationDoesNotFenceACommittedTransaction() {
+    runForMillis(15_000);
+    addFault(separateShards(0, 2));
+    Set<Machine> recovering = SimulatedCluster.getMachines(cluster.getNodes(1));
+    resolveOnlyOnShardZero();
+    Cancellable isolation =
+        cluster
+            .getNetwork()
+            .partition(
+                (sender, receiver) -> recovering.contains(sender) != recovering.contains(receiver));
+    recoverFromBackups();
+    isolation.cancel();
+    runForMillis(5000);
+
+    assertCommittedWritesAfterHealing(1, 0, 1);
+  }
+
+  /** Shard 1 loses power as the router sends its only RESOLVE. */
+  private void resolveOnlyOnShardZero() {
+    injectFaultAt(
+        CommitStep.RESOLVE,
+        1,
+        router -> {
+          cluster.getNodes(1).forEach(Member::losePower);
+          router.kill();
+        });
+    start("a", planWrite(X, Y, Z));
+    runForMillis(2000);
   }
 }

@@ -45,13 +45,6 @@ public final class PrepareVotes {
     return decision;
   }
 
-  /**
-   * Returns whether a participant no longer knows the transaction, so that all others must answer.
-   */
-  public boolean hasExpiredVote() {
-    return hasExpiredVote;
-  }
-
   public List<Integer> getUndecidedShards() {
     return List.copyOf(undecidedShards);
   }

@@ -221,6 +221,7 @@ public sealed interface Reply extends Message {
    * @param pages one for each program, unless there is an {@code error}
    * @param validPosition the highest cut at which the transaction's reads and locks here hold
    * @param hasUnlockedReads whether the batch must run again for a cut above that
+   * @param guards all that the transaction has on this shard
    */
   record Executed(
       List<Page> pages,
@@ -229,7 +230,8 @@ public sealed interface Reply extends Message {
       long validPosition,
       boolean hasUnlockedReads,
       boolean hasLocks,
-      boolean hasWrites)
+      boolean hasWrites,
+      List<Guard> guards)
       implements Reply {
     static final int TAG = 5;
 
@@ -241,6 +243,7 @@ public sealed interface Reply extends Message {
       }
       writer.writeLong(snapshot).writeLong(validPosition);
       writer.writeBoolean(hasUnlockedReads).writeBoolean(hasLocks).writeBoolean(hasWrites);
+      writer.writeList(guards, Guard::writeTo);
     }
 
     private static Executed readFields(ByteReader reader) {
@@ -251,7 +254,8 @@ public sealed interface Reply extends Message {
           reader.readLong(),
           reader.readBoolean(),
           reader.readBoolean(),
-          reader.readBoolean());
+          reader.readBoolean(),
+          reader.readList(Guard::readFrom));
     }
   }
 
@@ -274,7 +278,7 @@ public sealed interface Reply extends Message {
       PREPARED,
       COMMITTED,
       ABORTED,
-      /** The id is below the shard's watermark, and has no record there. */
+      /** The id is below the shard's watermark and has no record there, or its vote is sealed. */
       EXPIRED
     }
 

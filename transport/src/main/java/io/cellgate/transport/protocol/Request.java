@@ -45,7 +45,8 @@ public sealed interface Request extends Message {
               TransactionId.readFrom(reader),
               TransactionId.readFrom(reader),
               reader.readVarInt(),
-              reader.readList(ByteReader::readVarInt));
+              reader.readList(ByteReader::readVarInt),
+              reader.readList(Guard::readFrom));
       case ExecuteAndPrepare.TAG ->
           new ExecuteAndPrepare(
               TransactionId.readFrom(reader),
@@ -59,6 +60,7 @@ public sealed interface Request extends Message {
       case Resolve.TAG -> new Resolve(TransactionId.readFrom(reader), reader.readLong());
       case GetTransactionStatus.TAG ->
           new GetTransactionStatus(TransactionId.readFrom(reader), reader.readBoolean());
+      case SealVote.TAG -> new SealVote(TransactionId.readFrom(reader));
       case GetResolveReports.TAG -> new GetResolveReports();
       case DeadlockProbe.TAG -> DeadlockProbe.readFields(reader);
       default -> throw new IllegalArgumentException("unknown request tag " + tag);
@@ -398,12 +400,16 @@ public sealed interface Request extends Message {
   /**
    * Logs a commit if {@code participants} is one shard, else a PREPARE. Idempotent. Any answer but
    * {@link Reply.Outcome} leaves the outcome open until an {@link GetTransactionStatus}.
+   *
+   * @param guards of all the transaction's shards. The commit position is that of the last PREPARE,
+   *     so each one must precede the next change of every table that the transaction used
    */
   record Commit(
       TransactionId owner,
       TransactionId commitId,
       int firstDiscardedBatch,
-      List<Integer> participants)
+      List<Integer> participants,
+      List<Guard> guards)
       implements ForPrimary {
     static final int TAG = 7;
 
@@ -413,7 +419,8 @@ public sealed interface Request extends Message {
       commitId.writeTo(writer);
       writer
           .writeVarInt(firstDiscardedBatch)
-          .writeList(participants, (shard, output) -> output.writeVarInt(shard));
+          .writeList(participants, (shard, output) -> output.writeVarInt(shard))
+          .writeList(guards, Guard::writeTo);
     }
   }
 
@@ -512,6 +519,19 @@ public sealed interface Request extends Message {
     public void writeTo(ByteWriter writer) {
       commitId.writeTo(writer.writeByte(TAG));
       writer.writeBoolean(crossShard);
+    }
+  }
+
+  /**
+   * A cross-shard {@link GetTransactionStatus} that first seals an unresolved PREPARE. The shard
+   * then answers EXPIRED, and commits only on another participant's COMMITTED record.
+   */
+  record SealVote(TransactionId commitId) implements ForPrimary {
+    static final int TAG = 56;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      commitId.writeTo(writer.writeByte(TAG));
     }
   }
 

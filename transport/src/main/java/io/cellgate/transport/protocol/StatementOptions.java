@@ -26,6 +26,11 @@ public record StatementOptions(
   public static final StatementOptions FIRST =
       new StatementOptions(IsolationLevel.REPEATABLE_READ, 0, 0, false, false, false);
 
+  /** Returns whether the statement must see table versions that are newer than its snapshot. */
+  public boolean needsCurrentGuards() {
+    return !repeatsSnapshot && (snapshotBatch == NO_SNAPSHOT || snapshotBatch < firstBatch);
+  }
+
   void writeTo(ByteWriter writer) {
     writer.writeEnum(isolation).writeVarInt(firstBatch).writeVarInt(snapshotBatch);
     writer.writeBoolean(isStrongCut).writeBoolean(repeatsSnapshot).writeBoolean(locksRanges);

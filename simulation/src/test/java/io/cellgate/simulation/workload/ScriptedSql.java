@@ -1,0 +1,100 @@
+package io.cellgate.simulation.workload;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.cellgate.core.runtime.Callback;
+import io.cellgate.core.shard.IsolationLevel;
+import io.cellgate.core.shard.Transaction;
+import io.cellgate.core.shard.TransactionOptions;
+import io.cellgate.simulation.Simulation;
+import io.cellgate.sql.ast.DdlStatement;
+import io.cellgate.sql.catalog.CatalogCache;
+import io.cellgate.sql.catalog.DdlExecutor;
+import io.cellgate.sql.execution.Execution;
+import io.cellgate.sql.execution.ExecutionContext;
+import io.cellgate.sql.execution.RowSink;
+import io.cellgate.sql.execution.StatementResult;
+import io.cellgate.sql.parser.Parser;
+import io.cellgate.sql.plan.Footprints;
+import java.util.function.Consumer;
+
+/**
+ * A connection that a scenario drives one SQL statement at a time. Only {@link #refreshCatalog}
+ * changes the catalog that it plans with. Each result is {@link #OK}, or "error" and a code.
+ */
+public final class ScriptedSql implements RowSink {
+  public static final String OK = "ok";
+
+  private final Simulation simulation;
+  private final Gateway gateway;
+  private final SqlTable planner = new SqlTable(1);
+  private Transaction transaction;
+  private String result;
+
+  public ScriptedSql(Simulation simulation, Gateway gateway) {
+    this.simulation = simulation;
+    this.gateway = gateway;
+  }
+
+  public void refreshCatalog() {
+    this.<Long>startOperation(callback -> planner.createTable(gateway, callback)).await();
+  }
+
+  public ScriptedSql startDdl(String sql) {
+    DdlExecutor executor =
+        new DdlExecutor(gateway.cluster(), gateway.process(), new CatalogCache());
+    DdlStatement statement = (DdlStatement) Parser.parse(sql).statement();
+    return this.<Long>startOperation(
+        callback -> executor.execute(statement, "app", "root", callback));
+  }
+
+  public void beginTransaction(IsolationLevel level) {
+    TransactionOptions options =
+        new TransactionOptions(planner.getCatalogPosition(), SECONDS.toNanos(5), level);
+    gateway.process().execute(() -> transaction = gateway.cluster().beginTransaction(options));
+  }
+
+  public ScriptedSql startStatement(String sql) {
+    SqlTable.PlannedStatement planned = planner.planStatement(sql);
+    SqlEnvironment environment = new SqlEnvironment(gateway, 100);
+    return this.<StatementResult>startOperation(callback -> {
+      transaction.beginStatement(Footprints.findFootprint(planned.plan()));
+      ExecutionContext context =
+          new ExecutionContext(environment, transaction, false, planned.parameters());
+      Execution.create(planned.plan(), context, this, callback).resume();
+    });
+  }
+
+  public String runStatement(String sql) {
+    return startStatement(sql).await();
+  }
+
+  public ScriptedSql startCommit() {
+    return this.<Long>startOperation(callback -> transaction.commit(callback));
+  }
+
+  public void closeTransaction() {
+    gateway.process().execute(() -> transaction.close());
+  }
+
+  public String await() {
+    simulation.waitUntilSolved(() -> result == null ? "the statement does not finish" : null);
+    return result;
+  }
+
+  @Override
+  public void writeRow(byte[] buffer, int offset, int length) {}
+
+  @Override
+  public boolean isFull() {
+    return false;
+  }
+
+  private <T> ScriptedSql startOperation(Consumer<Callback<T>> operation) {
+    result = null;
+    Callback<T> callback =
+        Callback.of(_ -> result = OK, error -> result = "error " + error.getCode());
+    gateway.process().execute(() -> operation.accept(callback));
+    return this;
+  }
+}
