@@ -13,6 +13,7 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.cellgate.core.auth.PrivateFiles;
 import io.cellgate.export.format.FileFormat;
+import io.cellgate.transport.netty.Sha256;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URLEncoder;
@@ -21,6 +22,7 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.UUID;
@@ -40,6 +42,7 @@ final class OutputDirectory implements AutoCloseable {
   private static final ObjectMapper MAPPER =
       JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
   private static final String WORK_DIRECTORY = ".work";
+  private static final int MAX_FILE_NAME_BYTES = 255;
 
   private final Path root;
   private final Path workDirectory;
@@ -134,8 +137,7 @@ final class OutputDirectory implements AutoCloseable {
 
   /** Gives the shard's temporary file its final name, and returns that relative to the root. */
   String publishFile(String table, int shard, int part, FileFormat format) throws IOException {
-    // A table can have any name, such as "../x" or "manifest.json".
-    String directory = URLEncoder.encode(table, UTF_8).replace(".", "%2E").replace("*", "%2A");
+    String directory = encodeDirectoryName(table);
     String path =
         String.format(
             Locale.ROOT, "%s/shard-%04d-%05d.%s", directory, shard, part, format.getExtension());
@@ -150,6 +152,17 @@ final class OutputDirectory implements AutoCloseable {
     if (lockFile != null) {
       lockFile.close();
     }
+  }
+
+  /** A table can have any name, such as "../x" or "manifest.json". */
+  private static String encodeDirectoryName(String table) {
+    String name = URLEncoder.encode(table, UTF_8).replace(".", "%2E").replace("*", "%2A");
+    if (name.length() <= MAX_FILE_NAME_BYTES) {
+      return name;
+    }
+    // No name that fits has a tilde, which the encoder escapes.
+    String suffix = "~" + HexFormat.of().formatHex(Sha256.computeDigest(table));
+    return name.substring(0, MAX_FILE_NAME_BYTES - suffix.length()) + suffix;
   }
 
   /** All locks are ranges of one file, since closing any descriptor of a file drops its locks. */

@@ -7,6 +7,7 @@ import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ParameterException;
@@ -26,6 +27,9 @@ import picocli.CommandLine.UnmatchedArgumentException;
     sortOptions = false,
     usageHelpWidth = 100)
 public final class CellgateCommand {
+  /** What the JVM substitutes for the bytes that it cannot decode. */
+  private static final char REPLACEMENT_CHARACTER = '\uFFFD';
+
   private static final List<Class<?>> SUBCOMMANDS =
       List.of(
           DemoCommand.class,
@@ -43,6 +47,14 @@ public final class CellgateCommand {
           CommandLine.HelpCommand.class);
 
   public static void main(String[] arguments) {
+    if (Stream.concat(Stream.of(arguments), Stream.ofNullable(System.getenv("CELLGATE_PASSWORD")))
+        .anyMatch(text -> text.indexOf(REPLACEMENT_CHARACTER) >= 0)) {
+      System.err.println(
+          "cellgate: an argument or CELLGATE_PASSWORD cannot be decoded as "
+              + System.getProperty("sun.jnu.encoding")
+              + "; give it in UTF-8, and check that the locale C.UTF-8 is installed");
+      System.exit(CommandLine.ExitCode.USAGE);
+    }
     System.exit(createCommandLine(arguments).execute(arguments));
   }
 
