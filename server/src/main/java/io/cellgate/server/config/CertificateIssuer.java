@@ -98,6 +98,7 @@ public final class CertificateIssuer {
 
   private void issueCertificate(String name, Duration validity)
       throws IOException, GeneralSecurityException, OperatorCreationException {
+    Secrets.requirePrivateFile(secrets.getKeyFile(Secrets.AUTHORITY_NAME));
     X509CertificateHolder authority =
         readPem(secrets.getCertificateFile(Secrets.AUTHORITY_NAME), X509CertificateHolder.class);
     PrivateKey authorityKey =

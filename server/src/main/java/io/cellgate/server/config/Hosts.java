@@ -19,7 +19,7 @@ public final class Hosts {
 
   private Hosts() {}
 
-  /** Returns the canonical form of {@code text}, or throws IllegalArgumentException. */
+  /** Returns {@code text} as certificates name it, or throws IllegalArgumentException. */
   public static String parse(String text) {
     String host = text.strip().toLowerCase(Locale.ROOT).replaceFirst("^\\[(.*)]$", "$1");
     // TLS carries names without the root's dot.
@@ -34,6 +34,11 @@ public final class Hosts {
               .formatted(text, MAX_NAME_LENGTH));
     }
     return host;
+  }
+
+  /** Returns a form of the parsed {@code host} that is equal for all spellings of an address. */
+  static String canonicalize(String host) {
+    return isLiteral(host) ? NetUtil.toAddressString(InetAddress.ofLiteral(host)) : host;
   }
 
   private static boolean isName(String host) {

@@ -98,9 +98,10 @@ final class PlacementRules {
     Map<String, String> hostsByNode = new HashMap<>();
     Map<String, Set<String>> hostsBySite = new HashMap<>();
     for (ProcessConfig node : placement.getNodes()) {
-      hostsByNode.put(node.id(), node.host());
+      String host = Hosts.canonicalize(node.host());
+      hostsByNode.put(node.id(), host);
       if (!Hosts.isLoopback(node.host())) {
-        hostsBySite.computeIfAbsent(node.site(), _ -> new HashSet<>()).add(node.host());
+        hostsBySite.computeIfAbsent(node.site(), _ -> new HashSet<>()).add(host);
       }
     }
     requireSeparation(
@@ -134,7 +135,8 @@ final class PlacementRules {
       if (RESERVED_IDS.contains(id) || !ids.add(id)) {
         throw new CommandException("id '" + process.id() + "' is reserved or used twice");
       }
-      String otherSite = sitesByHost.put(process.host(), process.site());
+      String host = Hosts.canonicalize(process.host());
+      String otherSite = sitesByHost.put(host, process.site());
       if (otherSite != null
           && !otherSite.equals(process.site())
           && !Hosts.isLoopback(process.host())) {
@@ -152,7 +154,7 @@ final class PlacementRules {
           throw new CommandException(
               "port " + port + " of " + process.id() + " is above " + TopologyFile.MAX_PORT);
         }
-        String otherId = idsByAddress.put(process.host() + " " + port, process.id());
+        String otherId = idsByAddress.put(host + " " + port, process.id());
         if (otherId != null) {
           throw new CommandException(
               "port "

@@ -138,7 +138,7 @@ public record Secrets(Path directory) {
     }
   }
 
-  private static void requirePrivateFile(Path file) {
+  static void requirePrivateFile(Path file) {
     try {
       if (Files.getPosixFilePermissions(file).contains(PosixFilePermission.OTHERS_READ)) {
         throw new CommandException(file + " is readable by every user; run: chmod 600 " + file);
