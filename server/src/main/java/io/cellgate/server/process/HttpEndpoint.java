@@ -23,6 +23,8 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -35,13 +37,20 @@ public final class HttpEndpoint {
 
   private final Map<String, Function<HttpHeaders, HttpPage>> pagesByPath;
   private final @Nullable SslContext tls;
-  private final AdminWorker worker = new AdminWorker("http");
-  private int connectionCount;
+
+  /** A page that waits for other processes must not delay the health checks. */
+  private final Map<String, AdminWorker> workersByPath = new HashMap<>();
+
+  private final AdminWorker errorWorker = new AdminWorker("http");
+
+  /** The open connections, oldest first. */
+  private final Map<Channel, RequestHandler> handlers = new LinkedHashMap<>();
 
   public HttpEndpoint(
       Map<String, Function<HttpHeaders, HttpPage>> pagesByPath, @Nullable SslContext tls) {
     this.pagesByPath = pagesByPath;
     this.tls = tls;
+    pagesByPath.keySet().forEach(path -> workersByPath.put(path, new AdminWorker("http")));
   }
 
   public int bind(NettyEventLoop loop, InetSocketAddress address) throws IOException {
@@ -49,11 +58,11 @@ public final class HttpEndpoint {
   }
 
   private void acceptChannel(NettyEventLoop loop, Channel channel) {
-    if (connectionCount >= MAX_CONNECTION_COUNT) {
-      var _ = channel.close();
-      return;
+    if (handlers.size() >= MAX_CONNECTION_COUNT) {
+      evictConnection();
     }
-    connectionCount++;
+    RequestHandler handler = new RequestHandler();
+    handlers.put(channel, handler);
     Cancellable timeout =
         loop.schedule(
             CONNECTION_TIMEOUT_NANOS,
@@ -64,13 +73,29 @@ public final class HttpEndpoint {
         channel
             .closeFuture()
             .addListener(_ -> {
-              connectionCount--;
+              handlers.remove(channel);
               timeout.cancel();
             });
     if (tls != null) {
       channel.pipeline().addLast(tls.newHandler(channel.alloc()));
     }
-    channel.pipeline().addLast(new HttpServerCodec(), new RequestHandler());
+    channel.pipeline().addLast(new HttpServerCodec(), handler);
+  }
+
+  /** Closes the oldest connection that has sent no request, or else the oldest. */
+  private void evictConnection() {
+    Channel evicted =
+        handlers.entrySet().stream()
+            .filter(entry -> !entry.getValue().answered)
+            .map(Map.Entry::getKey)
+            .findFirst()
+            .orElseGet(() -> handlers.keySet().iterator().next());
+    handlers.remove(evicted);
+    var _ = evicted.close();
+  }
+
+  private static String getPath(HttpRequest request) {
+    return new QueryStringDecoder(request.uri()).rawPath();
   }
 
   private HttpPage createPage(HttpRequest request) {
@@ -80,8 +105,7 @@ public final class HttpEndpoint {
     if (!request.method().equals(HttpMethod.GET) && !request.method().equals(HttpMethod.HEAD)) {
       return HttpPage.createText(405, "only GET and HEAD are allowed");
     }
-    Function<HttpHeaders, HttpPage> page =
-        pagesByPath.get(new QueryStringDecoder(request.uri()).rawPath());
+    Function<HttpHeaders, HttpPage> page = pagesByPath.get(getPath(request));
     if (page == null) {
       return HttpPage.createText(
           404, "the paths are " + String.join(", ", new TreeSet<>(pagesByPath.keySet())));
@@ -123,6 +147,7 @@ public final class HttpEndpoint {
       if (message instanceof HttpRequest request && !answered) {
         answered = true;
         context.channel().config().setAutoRead(false);
+        AdminWorker worker = workersByPath.getOrDefault(getPath(request), errorWorker);
         if (!worker.tryExecute(() -> sendPage(context, createPage(request)))) {
           sendPage(context, HttpPage.createText(503, "too many requests"));
         }

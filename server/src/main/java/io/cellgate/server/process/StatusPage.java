@@ -36,7 +36,7 @@ public final class StatusPage {
     this.statusSource = statusSource;
   }
 
-  /** Returns the pages by path. They are for one thread. */
+  /** Returns the pages by path. Each is for one thread. */
   public Map<String, Function<HttpHeaders, HttpPage>> getPages() {
     return Map.of(
         "/", requireLogin(() -> readResource("status.html", "text/html")),
