@@ -9,15 +9,14 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.util.NetUtil;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
+import java.util.Optional;
 
 /** A connection that this process opened. */
 final class ClientConnection extends NettyConnection {
-  /** Name look-ups block, and a slow DNS server must not stall an event loop. */
-  private static final Executor RESOLVER =
-      Executors.newFixedThreadPool(4, Thread.ofPlatform().name("resolver-", 0).daemon().factory());
+  private static final HostResolver RESOLVER =
+      new HostResolver(host -> Optional.ofNullable(new InetSocketAddress(host, 0).getAddress()));
 
   private final String peerId;
   private final Message hello;
@@ -38,10 +37,10 @@ final class ClientConnection extends NettyConnection {
     if (NetUtil.isValidIpV4Address(peer.host()) || NetUtil.isValidIpV6Address(peer.host())) {
       connectToAddress(peer, new InetSocketAddress(peer.host(), peer.port()));
     } else {
-      RESOLVER.execute(() -> {
-        InetSocketAddress address = new InetSocketAddress(peer.host(), peer.port());
-        network.getLoop().execute(() -> connectToAddress(peer, address));
-      });
+      var _ =
+          RESOLVER
+              .resolveHost(peer.host())
+              .thenAccept(result -> network.getLoop().execute(() -> handleLookup(peer, result)));
     }
   }
 
@@ -61,10 +60,13 @@ final class ClientConnection extends NettyConnection {
     completeHandshake();
   }
 
+  private void handleLookup(Peer peer, Optional<InetAddress> result) {
+    result.ifPresentOrElse(
+        address -> connectToAddress(peer, new InetSocketAddress(address, peer.port())),
+        () -> abort("host '" + peer.host() + "' does not resolve"));
+  }
+
   private void connectToAddress(Peer peer, InetSocketAddress address) {
-    if (address.isUnresolved()) {
-      abort("host '" + peer.host() + "' does not resolve");
-    }
     if (isClosed()) {
       return;
     }
