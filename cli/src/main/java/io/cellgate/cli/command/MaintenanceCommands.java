@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -35,6 +36,9 @@ final class MaintenanceCommands {
   static final class Drain extends ClusterSubcommand {
     private static final Duration SNAPSHOT_TIMEOUT = Duration.ofSeconds(10);
 
+    /** A change of primary takes replicas out of service for a moment. */
+    private static final Duration QUORUM_TIMEOUT = Duration.ofSeconds(5);
+
     @Mixin private ProcessSelector selector;
 
     @Override
@@ -44,8 +48,20 @@ final class MaintenanceCommands {
       }
       List<String> ids = selector.selectIds(config);
       try (ClusterAdmin admin = new ClusterAdmin(config)) {
-        requireQuorumWithout(ids, admin.getStatus());
+        requireQuorumWithout(ids, admin);
+        List<String> undrainedIds =
+            admin.getProcessStatuses(ids).entrySet().stream()
+                .filter(entry -> !entry.getValue().draining())
+                .map(Map.Entry::getKey)
+                .toList();
         setDraining(admin, ids, true, output);
+        try {
+          // Of two simultaneous drains, at least one now sees the other.
+          requireQuorumWithout(ids, admin);
+        } catch (CommandException e) {
+          admin.sendRequest(undrainedIds, new AdminRequest.SetDraining(false));
+          throw e;
+        }
         admin.waitUntilDrained(ids);
         Polling.waitUntilResolved(
             "the processes are drained but must keep running; retry later, or use 'cuts release'."
@@ -57,7 +73,15 @@ final class MaintenanceCommands {
           "Drained. The processes can be stopped; 'cluster undrain' returns them to service.");
     }
 
-    private static void requireQuorumWithout(List<String> ids, ClusterStatus status) {
+    private static void requireQuorumWithout(List<String> ids, ClusterAdmin admin) {
+      Polling.waitUntilResolved(
+          "the drain is refused, because too few other replicas were in service",
+          QUORUM_TIMEOUT,
+          () -> findShardsWithoutQuorum(ids, admin.getStatus()));
+    }
+
+    private static List<String> findShardsWithoutQuorum(List<String> ids, ClusterStatus status) {
+      List<String> problems = new ArrayList<>();
       for (int shard = 0; shard < status.countShards(); shard++) {
         List<ClusterStatus.Replica> replicas = status.getReplicas(shard);
         long remainingCount =
@@ -66,7 +90,7 @@ final class MaintenanceCommands {
                 .count();
         if (replicas.stream().anyMatch(replica -> ids.contains(replica.node()))
             && remainingCount < Placement.QUORUM_SIZE) {
-          throw new CommandException(
+          problems.add(
               "draining would leave shard "
                   + shard
                   + " with "
@@ -75,6 +99,7 @@ final class MaintenanceCommands {
                   + Placement.QUORUM_SIZE);
         }
       }
+      return problems;
     }
 
     /** Describes each snapshot that one of {@code ids} holds, and no undrained replica does. */
@@ -108,6 +133,7 @@ final class MaintenanceCommands {
 
     private static boolean isInService(ClusterStatus.Replica replica) {
       return replica.state() != null
+          && replica.problem().isEmpty()
           && !replica.draining()
           && replica.role() != ClusterStatus.Role.RECOVERING;
     }
