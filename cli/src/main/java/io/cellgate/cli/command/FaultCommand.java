@@ -1,10 +1,13 @@
 package io.cellgate.cli.command;
 
+import io.cellgate.server.CommandException;
 import io.cellgate.server.admin.ClusterAdmin;
+import io.cellgate.server.admin.Polling;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.Durations;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -29,7 +32,7 @@ final class FaultCommand {
     @Override
     void execute(ClusterConfig config, PrintWriter output) {
       try (ClusterAdmin admin = new ClusterAdmin(config)) {
-        admin.partitionSite(site);
+        requireDelivery(admin.partitionSite(site));
       }
       output.println("Site " + site + " is partitioned.");
     }
@@ -57,7 +60,7 @@ final class FaultCommand {
     @Override
     void execute(ClusterConfig config, PrintWriter output) {
       try (ClusterAdmin admin = new ClusterAdmin(config)) {
-        admin.setLag(id, delay);
+        requireDelivery(admin.setLag(id, delay));
       }
       output.println(id + " lags by " + Durations.format(delay) + ".");
     }
@@ -68,9 +71,17 @@ final class FaultCommand {
     @Override
     void execute(ClusterConfig config, PrintWriter output) {
       try (ClusterAdmin admin = new ClusterAdmin(config)) {
-        admin.healFaults();
+        requireDelivery(admin.healFaults());
       }
       output.println("All injected faults are removed.");
+    }
+  }
+
+  private static void requireDelivery(Map<String, String> errors) {
+    if (!errors.isEmpty()) {
+      throw new CommandException(
+          "these processes keep their previous faults; repeat the command when they answer:"
+              + Polling.formatProblems(ClusterAdmin.formatErrors(errors)));
     }
   }
 }

@@ -82,19 +82,19 @@ public final class ClusterAdmin implements AutoCloseable {
   }
 
   /** Cuts {@code site} off from the others. Clients and admin commands still reach it. */
-  public void partitionSite(String site) {
+  public Map<String, String> partitionSite(String site) {
     config.getProcessIds(site);
-    updateFaults(faults -> faults.withPartition(site));
+    return updateFaults(faults -> faults.withPartition(site));
   }
 
   /** Delays the apply of a replica or of all of a node's, or a router's RESOLVE after PREPARE. */
-  public void setLag(String id, Duration delay) {
-    setLag(List.of(id), delay);
+  public Map<String, String> setLag(String id, Duration delay) {
+    return setLag(List.of(id), delay);
   }
 
-  public void setLag(List<String> ids, Duration delay) {
+  public Map<String, String> setLag(List<String> ids, Duration delay) {
     ids.forEach(id -> config.getProcess(config.getTopology().getProcessId(id)));
-    updateFaults(faults -> faults.withLag(ids, delay));
+    return updateFaults(faults -> faults.withLag(ids, delay));
   }
 
   /** Adds {@code delay} to each fsync of a node's log. */
@@ -103,8 +103,8 @@ public final class ClusterAdmin implements AutoCloseable {
     updateFaults(faults -> faults.withSyncDelay(node.id(), delay));
   }
 
-  public void healFaults() {
-    updateFaults(_ -> Faults.NONE);
+  public Map<String, String> healFaults() {
+    return updateFaults(_ -> Faults.NONE);
   }
 
   /** Makes {@code replica} its shard's primary. */
@@ -167,7 +167,8 @@ public final class ClusterAdmin implements AutoCloseable {
     client.close();
   }
 
-  private synchronized void updateFaults(UnaryOperator<Faults> update) {
+  /** Returns the error of each process that has not received the faults and cannot read them. */
+  private synchronized Map<String, String> updateFaults(UnaryOperator<Faults> update) {
     if (!config.getSettings().allowFaults()) {
       throw new CommandException(
           "fault injection is disabled: allow_faults is false in " + config.getFile());
@@ -181,5 +182,7 @@ public final class ClusterAdmin implements AutoCloseable {
       throw new CommandException(
           "no process answered:" + Polling.formatProblems(formatErrors(errors)));
     }
+    boolean isLocalCluster = config.getDataRoot().equals(config.getFile().getParent());
+    return isLocalCluster ? Map.of() : errors;
   }
 }

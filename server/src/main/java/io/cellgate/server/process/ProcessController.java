@@ -8,6 +8,7 @@ import io.cellgate.server.admin.ProcessAddress;
 import io.cellgate.server.admin.ProcessStatus;
 import io.cellgate.server.config.DurableFiles;
 import io.cellgate.server.config.Faults;
+import io.cellgate.server.config.Json;
 import io.cellgate.server.config.Placement;
 import io.cellgate.transport.netty.Credentials;
 import io.cellgate.transport.netty.NettyEventLoop;
@@ -33,6 +34,7 @@ final class ProcessController {
   private final Server server;
   private final Map<NettyEventLoop, NettyNetwork> networks;
   private final Path drainMarker;
+  private final Path receivedFaultsFile;
   private volatile boolean draining;
   private Faults faultsInFile = Faults.NONE;
 
@@ -49,10 +51,17 @@ final class ProcessController {
     this.server = server;
     this.networks = networks;
     this.drainMarker = context.directory().getPath().resolve("draining");
+    this.receivedFaultsFile = context.directory().getPath().resolve("faults.json");
     if (Files.exists(drainMarker)) {
       setDraining(true);
     }
     reloadFaults();
+    if (context.config().getSettings().allowFaults() && !sharesFaultsFile()) {
+      Faults received = Json.readFileUnlessCorrupted(receivedFaultsFile, Faults.class);
+      if (received != null) {
+        applyFaults(received);
+      }
+    }
   }
 
   ProcessStatus getStatus() {
@@ -77,7 +86,7 @@ final class ProcessController {
     }
     switch (request) {
       case AdminRequest.GetStatus _ -> {}
-      case AdminRequest.SetFaults(Faults faults) -> applyFaults(faults);
+      case AdminRequest.SetFaults(Faults faults) -> receiveFaults(faults);
       case AdminRequest.SetDraining(boolean newDraining) -> setDraining(newDraining);
       case AdminRequest.SetAddress(ProcessAddress address) -> replacePeer(address);
       case AdminRequest.TransferPrimary(int shard, int replicaIndex) -> {
@@ -99,6 +108,20 @@ final class ProcessController {
         applyFaults(faults);
       }
     }
+  }
+
+  private void receiveFaults(Faults faults) {
+    applyFaults(faults);
+    if (faults.equals(Faults.NONE) || sharesFaultsFile()) {
+      DurableFiles.deleteTree(receivedFaultsFile);
+    } else {
+      DurableFiles.writeFile(receivedFaultsFile, Json.formatIndented(faults));
+    }
+  }
+
+  /** The operator writes that file beside its own topology file, which a deployed host lacks. */
+  private boolean sharesFaultsFile() {
+    return Files.exists(Faults.getFile(context.config()));
   }
 
   private synchronized void applyFaults(Faults faults) {
