@@ -1,10 +1,12 @@
 #!/usr/bin/env bash
-# Writes the archive that CompatibilityIT opens. Usage: create-fixture.sh RELEASED_CELLGATE OUTPUT.tar.gz [PORT]
+# Writes an archive that CompatibilityIT opens.
+# Usage: create-fixture.sh RELEASED_CELLGATE OUTPUT.tar.gz [PORT [KILL|TERM [OPTIONS OF cluster up]]]
 # Run it once for each release that changes a stored format. Never regenerate an existing archive.
 set -euo pipefail
 cellgate=$1
 output_file=$(realpath "$2")
 port=${3:-15306}
+signal=${4:-KILL}
 work_directory=$(mktemp -d)
 cluster=(--data-dir "$work_directory/cluster")
 export CELLGATE_PASSWORD=test-password MYSQL_PWD=test-password
@@ -13,7 +15,7 @@ run_sql() {
   mariadb --no-defaults --default-character-set=utf8mb4 -h 127.0.0.1 -P "$port" -u root -N -B app "$@"
 }
 
-"$cellgate" cluster up "${cluster[@]}" --shards 2 --port "$port" --link-rtt 10ms
+"$cellgate" cluster up "${cluster[@]}" --shards 2 --port "$port" --link-rtt 10ms "${@:5}"
 run_sql <"$(dirname "$0")/data.sql"
 run_sql -e "CREATE USER no_rights IDENTIFIED BY 'secret'; CREATE USER reader IDENTIFIED BY 'secret';
   CREATE USER writer IDENTIFIED BY 'secret'; CREATE USER administrator IDENTIFIED BY 'secret';
@@ -36,7 +38,7 @@ mapfile -t pids < <("$cellgate" cluster status "${cluster[@]}" --json |
 # The router then sends no RESOLVE, and the nodes die before they ask each other.
 "$cellgate" fault lag "${cluster[@]}" --id router-a-0 --delay 60s
 run_sql -e "BEGIN; SELECT k FROM key_int FOR UPDATE; UPDATE accounts SET balance = balance + 1000; COMMIT" >/dev/null
-kill -9 "${pids[@]}"
+kill -s "$signal" "${pids[@]}"
 sleep 1
 "$cellgate" cluster down "${cluster[@]}"
 tar -C "$work_directory" --exclude=logs --exclude='LOG*' --exclude=export.log -czf "$output_file" .

@@ -20,21 +20,29 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.AfterParameterizedClassInvocation;
+import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Opens what format version 1 stored: a killed cluster with a log tail and an undecided
- * transaction, two exports and a token. compatibility/create-fixture.sh wrote them.
+ * Opens what earlier releases stored: a cluster with a log tail and an undecided transaction, two
+ * exports and a token. compatibility/create-fixture.sh wrote them; format-1 is 711bf83, killed.
+ * 8202c94-killed has shared nodes, and the others a node per replica.
  */
+@ParameterizedClass
+@ValueSource(strings = {"format-1", "711bf83-stopped", "8202c94-killed", "8202c94-stopped"})
 class CompatibilityIT {
   private static final Path RESOURCE_DIRECTORY = Path.of("src/test/resources/compatibility");
 
-  @TempDir static Path directory;
+  @Parameter String fixture;
+
+  @TempDir static Path temporaryDirectory;
+  private static Path directory;
 
   private static TestCluster cluster;
 
@@ -44,9 +52,10 @@ class CompatibilityIT {
   /** A database that this build loads from the same statements. */
   private static Connection reloaded;
 
-  @BeforeAll
-  static void startCluster() throws Exception {
-    String archive = RESOURCE_DIRECTORY.resolve("format-1.tar.gz").toString();
+  @BeforeParameterizedClassInvocation
+  static void startCluster(String fixture) throws Exception {
+    directory = Files.createDirectory(temporaryDirectory.resolve(fixture));
+    String archive = RESOURCE_DIRECTORY.resolve(fixture + ".tar.gz").toString();
     CommandResult.run(new ProcessBuilder("tar", "-xzf", archive, "-C", directory.toString()))
         .requireSuccess();
     Path dataDirectory = directory.resolve("cellgate-test-" + UUID.randomUUID());
@@ -59,7 +68,7 @@ class CompatibilityIT {
         Files.readAllLines(RESOURCE_DIRECTORY.resolve("data.sql")).toArray(String[]::new));
   }
 
-  @AfterAll
+  @AfterParameterizedClassInvocation
   static void stopCluster() throws SQLException {
     stored.close();
     reloaded.close();
@@ -134,6 +143,10 @@ class CompatibilityIT {
   @Test
   void storedColumnsKeepUnicode14WeightsAndNewColumnsGetUnicode9() throws SQLException {
     String definition = queryRows(stored, "SHOW CREATE TABLE key_text").getFirst();
+    if (fixture.startsWith("8202c94")) {
+      assertThat(definition).contains("COLLATE=utf8mb4_0900_ai_ci");
+      return;
+    }
     assertThat(definition).contains("COLLATE=utf8mb4_uca1400_nopad_ai_ci");
     execute(
         stored,
