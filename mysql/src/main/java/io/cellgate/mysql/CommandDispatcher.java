@@ -58,7 +58,7 @@ final class CommandDispatcher {
         handler.acknowledgeCommand();
       }
       case PING -> handler.acknowledgeCommand();
-      case QUIT -> connection.close();
+      case QUIT -> connection.closeAfterOutput();
       case INIT_DB -> handler.useDatabase(new String(reader.readRemaining(), UTF_8));
       case FIELD_LIST -> handler.listFields(reader.readTerminatedString());
       case STATISTICS -> responses.writeText(handler.getStatistics());

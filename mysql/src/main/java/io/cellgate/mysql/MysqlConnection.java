@@ -134,7 +134,7 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
     idleCheck.cancel();
     Duration remaining = isCommandRunning ? timeout : timeout.minus(getTimeSinceActivity());
     if (!remaining.isPositive()) {
-      close();
+      closeAfterOutput();
     } else if (!isClosed) {
       idleCheck = scheduleTask(remaining, () -> setIdleTimeout(timeout));
     }
@@ -146,10 +146,17 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
 
   /** Sends {@code error} and closes. Before {@link #start}, it takes the greeting's place. */
   public void closeWithError(DatabaseException error) {
+    if (!isDisconnected && !isClosed) {
+      responses.writeErrorPacket(error);
+    }
+    closeAfterOutput();
+  }
+
+  /** Closes once the kernel has taken all output, which {@link #close} would discard. */
+  void closeAfterOutput() {
     if (isDisconnected) {
       close();
     } else if (!isClosed) {
-      responses.writeErrorPacket(error);
       packets.flush();
       isClosed = true;
       channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
