@@ -4,8 +4,11 @@ import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.node.service.Call;
+import io.cellgate.node.state.MetadataKey;
 import io.cellgate.storage.Checkpoint;
 import io.cellgate.storage.Engine;
+import io.cellgate.storage.EngineCorruptedException;
+import io.cellgate.storage.Write;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.RetainedSnapshotStatus;
 import io.cellgate.transport.protocol.RetentionOptions;
@@ -13,6 +16,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One retained snapshot of this replica. It starts as a {@link SnapshotView} and can become a
@@ -22,7 +27,10 @@ final class RetainedSnapshot {
   /** The keys that are equal on all holders. The node's own keys follow them. */
   static final KeyRange DATA_KEYS = new KeyRange(new byte[0], new byte[] {(byte) 0xFF});
 
-  private static final int FORMAT_VERSION = 2;
+  private static final Logger LOGGER = LoggerFactory.getLogger(RetainedSnapshot.class);
+
+  /** Since version 3, the checkpoint has {@link MetadataKey#CHECKPOINT_END}. */
+  private static final int FORMAT_VERSION = 3;
 
   final RetentionOptions terms;
   final long position;
@@ -59,14 +67,14 @@ final class RetainedSnapshot {
     this.checkpointDeadlineNanoTime = nanoTime;
   }
 
-  /** Returns the cut in {@code checkpoint}, or null if its description is corrupted or unknown. */
+  /** Returns the cut in {@code checkpoint}, or null if it is corrupted or of an unknown format. */
   static @Nullable RetainedSnapshot restore(Checkpoint checkpoint, long nanoTime) {
     ByteReader reader = new ByteReader(checkpoint.getDescription());
     if (reader.getRemaining() <= Integer.BYTES || reader.readInt() != computeChecksum(reader)) {
       return null;
     }
     int version = reader.readByte();
-    if (version > FORMAT_VERSION) {
+    if (version > FORMAT_VERSION || (version >= 3 && !hasEndMarker(checkpoint))) {
       return null;
     }
     return new RetainedSnapshot(
@@ -106,7 +114,30 @@ final class RetainedSnapshot {
         terms, position, logIndex, getRemainingLeaseNanos(nanoTime), sourceId);
   }
 
-  byte[] encodeDescription() {
+  /**
+   * Completes {@code checkpoint}, which has all keys of this cut. RocksDB takes a damaged end of
+   * its MANIFEST for a torn write and opens with only the earlier writes, which then lack the
+   * marker.
+   */
+  void completeCheckpoint(Checkpoint checkpoint) {
+    checkpoint.addWrites(List.of(new Write(MetadataKey.CHECKPOINT_END.getKey(), new byte[0])));
+    checkpoint.complete(encodeDescription());
+  }
+
+  private static boolean hasEndMarker(Checkpoint checkpoint) {
+    String problem = "its last writes are missing";
+    try {
+      if (checkpoint.get(MetadataKey.CHECKPOINT_END.getKey()) != null) {
+        return true;
+      }
+    } catch (EngineCorruptedException e) {
+      problem = e.toString();
+    }
+    LOGGER.warn("Deleting the corrupted checkpoint of a retained snapshot: {}", problem);
+    return false;
+  }
+
+  private byte[] encodeDescription() {
     ByteWriter writer = new ByteWriter().writeByte(FORMAT_VERSION);
     terms.writeTo(writer);
     byte[] body = writer.writeLong(position).writeLong(logIndex).toByteArray();

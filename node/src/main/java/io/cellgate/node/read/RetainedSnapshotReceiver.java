@@ -206,7 +206,7 @@ final class RetainedSnapshotReceiver {
             }
             List<Write> writes = StateChunk.decodeWrites(chunk.bytes());
             if (writes.isEmpty()) {
-              target.complete(cut.encodeDescription());
+              cut.completeCheckpoint(target);
             } else {
               target.addWrites(writes);
               nextKey = KeyRange.getSuccessor(writes.getLast().key());

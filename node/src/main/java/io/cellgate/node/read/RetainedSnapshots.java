@@ -315,7 +315,7 @@ public final class RetainedSnapshots {
       checkpoint = engine.createCheckpoint();
       if (ShardState.readStoredEntry(checkpoint).position() <= cut.position) {
         checkpoint.addWrites(overlay);
-        checkpoint.complete(cut.encodeDescription());
+        cut.completeCheckpoint(checkpoint);
         return Optional.of(checkpoint);
       }
     } catch (UncheckedIOException | EngineCorruptedException e) {

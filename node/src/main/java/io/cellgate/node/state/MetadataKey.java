@@ -9,7 +9,9 @@ import io.cellgate.transport.protocol.TransactionId;
 import java.util.function.BiConsumer;
 
 /** The node's own keys in the engine: 0xFF, a tag, and for some a transaction id. */
-enum MetadataKey {
+public enum MetadataKey {
+  /** The last write to the checkpoint of a retained snapshot. The engine itself never has it. */
+  CHECKPOINT_END('C'),
   /** The last entry that the engine reflects, and then {@link #FORMAT_VERSION}. */
   STORED_ENTRY('E'),
   WATERMARK('H'),
@@ -28,7 +30,7 @@ enum MetadataKey {
     this.tag = (byte) tag;
   }
 
-  byte[] getKey() {
+  public byte[] getKey() {
     return new byte[] {(byte) 0xFF, tag};
   }
 

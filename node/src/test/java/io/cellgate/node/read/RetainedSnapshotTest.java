@@ -1,0 +1,58 @@
+package io.cellgate.node.read;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellgate.storage.Checkpoint;
+import io.cellgate.storage.Engine;
+import io.cellgate.storage.EngineResources;
+import io.cellgate.storage.RocksEngine;
+import io.cellgate.storage.Write;
+import io.cellgate.transport.protocol.RetentionOptions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RetainedSnapshotTest {
+  private static final byte[] KEY = "balance".getBytes(UTF_8);
+
+  @AutoClose private final EngineResources resources = new EngineResources(8 << 20, 1);
+  @TempDir Path root;
+
+  @ParameterizedTest
+  @CsvSource({"false, 0", "true, 0", "false, 32", "true, 32"})
+  void checkpointIsRestoredOnlyWithItsWholeManifest(boolean isReceived, int removedByteCount)
+      throws IOException {
+    try (Engine engine = RocksEngine.open(root, resources)) {
+      engine.tryWrite(List.of(new Write(KEY, new byte[] {1})), List.of());
+      Checkpoint checkpoint =
+          isReceived ? engine.createEmptyCheckpoint() : engine.createCheckpoint();
+      checkpoint.addWrites(List.of(new Write(KEY, new byte[] {2})));
+      new RetainedSnapshot(RetentionOptions.createForExport(1, "test", 1, 1), 1, 1, checkpoint, 0)
+          .completeCheckpoint(checkpoint);
+    }
+    truncateManifest(removedByteCount);
+    try (Engine engine = RocksEngine.open(root, resources)) {
+      Checkpoint checkpoint = engine.getStoredCheckpoints().getFirst();
+      boolean hasCut = Arrays.equals(checkpoint.get(KEY), new byte[] {2});
+      assertThat(hasCut).isEqualTo(removedByteCount == 0);
+      assertThat(RetainedSnapshot.restore(checkpoint, 0) != null).isEqualTo(hasCut);
+    }
+  }
+
+  private void truncateManifest(int removedByteCount) throws IOException {
+    try (Stream<Path> checkpoints = Files.list(root.resolve("checkpoints"))) {
+      Path directory = checkpoints.findFirst().orElseThrow();
+      Path manifest = directory.resolve(Files.readString(directory.resolve("CURRENT")).strip());
+      byte[] content = Files.readAllBytes(manifest);
+      Files.write(manifest, Arrays.copyOf(content, content.length - removedByteCount));
+    }
+  }
+}
