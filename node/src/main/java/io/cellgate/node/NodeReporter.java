@@ -1,5 +1,6 @@
 package io.cellgate.node;
 
+import static io.cellgate.transport.MalformedMessageException.decodeMessage;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cellgate.core.codec.ByteReader;
@@ -64,7 +65,7 @@ final class NodeReporter {
     return new Connection.Handler() {
       @Override
       public void onMessage(ByteReader received) {
-        clock.observe(received.readLong());
+        clock.observe(decodeMessage(received, ByteReader::readLong));
       }
 
       @Override

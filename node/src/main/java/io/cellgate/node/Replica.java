@@ -1,5 +1,6 @@
 package io.cellgate.node;
 
+import static io.cellgate.transport.MalformedMessageException.decodeMessage;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.cellgate.core.codec.ByteReader;
@@ -25,6 +26,7 @@ import io.cellgate.replication.RecoveryEpoch;
 import io.cellgate.replication.ReplicatedLog;
 import io.cellgate.storage.Engine;
 import io.cellgate.transport.Connection;
+import io.cellgate.transport.MalformedMessageException;
 import io.cellgate.transport.Network;
 import io.cellgate.transport.Service;
 import io.cellgate.transport.protocol.NodeLink;
@@ -374,7 +376,8 @@ public final class Replica {
 
     @Override
     public void onMessage(ByteReader message) {
-      long requestId = NodeLink.readEnvelope(message, context.clock());
+      NodeLink.Envelope envelope = decodeMessage(message, NodeLink.Envelope::readFrom);
+      long requestId = envelope.requestId();
       Runnable releaseMemory = requestMemory.tryReserve(message.getRemaining());
       if (releaseMemory == null) {
         new Call(connection, requestId, context.clock(), () -> {})
@@ -383,8 +386,16 @@ public final class Replica {
                 "Refused: replica " + context.spec().id() + " holds too many large requests");
         return;
       }
+      Request decoded;
+      try {
+        decoded = decodeMessage(message, Request::readFrom);
+      } catch (MalformedMessageException e) {
+        releaseMemory.run();
+        throw e;
+      }
+      context.clock().observe(envelope.position());
       Call call = new Call(connection, requestId, context.clock(), releaseMemory);
-      switch (Request.readFrom(message)) {
+      switch (decoded) {
         case Request.AtCut request -> reads.submit(call, request);
         case Request.ForRetainedSnapshot request ->
             snapshotReads.handle(call, request, primary != null);

@@ -1,5 +1,6 @@
 package io.cellgate.replication.peer;
 
+import static io.cellgate.transport.MalformedMessageException.decodeMessage;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -16,6 +17,7 @@ import io.cellgate.transport.Service;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -175,23 +177,33 @@ public final class PeerLinks {
 
     @Override
     public void onMessage(ByteReader message) {
-      int version = message.readVarInt();
+      int version = decodeMessage(message, ByteReader::readVarInt);
       if (!greeted) {
         greeted = true;
         establishConnection(requireNonNull(connection), version);
       } else if (isCurrent() && message.getRemaining() > 0) {
-        environment.clock().observe(message.readLong());
-        switch (message.readEnum(KINDS)) {
+        long position = decodeMessage(message, ByteReader::readLong);
+        switch (decodeMessage(message, reader -> reader.readEnum(KINDS))) {
           case CONSENSUS -> {
-            RaftMessage received = RaftMessage.readFrom(message);
+            RaftMessage received = readBody(message, RaftMessage::readFrom, position);
             environment.closedPositions().recordMessage(received, environment.loop().nanoTime());
             receiver.onMessage(replica, received);
           }
-          case CLOCK_PROBE -> receiver.onProbe(replica, ClockProbe.readFrom(message));
+          case CLOCK_PROBE ->
+              receiver.onProbe(replica, readBody(message, ClockProbe::readFrom, position));
           case CLOSED_POSITIONS ->
-              environment.closedPositions().receiveBatch(ClosedPositionBatch.readFrom(message));
+              environment
+                  .closedPositions()
+                  .receiveBatch(readBody(message, ClosedPositionBatch::readFrom, position));
         }
       }
+    }
+
+    /** Observes the sender's {@code position} only if its message is well-formed. */
+    private <T> T readBody(ByteReader message, Function<ByteReader, T> decoder, long position) {
+      T body = decodeMessage(message, decoder);
+      environment.clock().observe(position);
+      return body;
     }
 
     private void establishConnection(Connection greeting, int version) {

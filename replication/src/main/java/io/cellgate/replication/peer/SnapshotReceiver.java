@@ -1,5 +1,7 @@
 package io.cellgate.replication.peer;
 
+import static io.cellgate.transport.MalformedMessageException.decodeMessage;
+
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.SnapshotStore;
@@ -59,9 +61,11 @@ public final class SnapshotReceiver {
         return;
       }
       if (sink == null) {
-        onOffer(message.readVarLong(), EntryId.readFrom(message));
+        onOffer(
+            decodeMessage(message, ByteReader::readVarLong),
+            decodeMessage(message, EntryId::readFrom));
       } else if (chunks.size() < SnapshotSender.MAX_UNACKNOWLEDGED_CHUNKS) {
-        chunks.addLast(message.readBytes());
+        chunks.addLast(decodeMessage(message, ByteReader::readBytes));
         startNextOperation();
       } else {
         closeTransfer();

@@ -1,5 +1,7 @@
 package io.cellgate.router.routing;
 
+import static io.cellgate.transport.MalformedMessageException.decodeMessage;
+
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.position.PositionClock;
@@ -63,12 +65,20 @@ final class SiteTracker {
     network.listen(Service.TRACKING, this::acceptSubscriber);
   }
 
+  private record IndexedReport(int index, ReplicaReport report) {}
+
   /** Decodes a batch that a node or {@link #publish} sent. */
   static void readBatch(ByteReader batch, PositionClock clock, ReportListener listener) {
-    clock.observe(batch.readLong());
+    long position = decodeMessage(batch, ByteReader::readLong);
+    List<IndexedReport> reports = new ArrayList<>();
     while (batch.getRemaining() > 0) {
-      listener.onReport(batch.readVarInt(), ReplicaReport.readFrom(batch));
+      reports.add(
+          decodeMessage(
+              batch,
+              reader -> new IndexedReport(reader.readVarInt(), ReplicaReport.readFrom(reader))));
     }
+    clock.observe(position);
+    reports.forEach(entry -> listener.onReport(entry.index(), entry.report()));
   }
 
   void publish() {

@@ -1,5 +1,6 @@
 package io.cellgate.transport.multiplex;
 
+import static io.cellgate.transport.MalformedMessageException.decodeMessage;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.codec.ByteReader;
@@ -84,12 +85,15 @@ final class SharedConnection implements Connection.Handler {
 
   @Override
   public void onMessage(ByteReader message) {
-    long header = message.readVarLong();
+    long header = decodeMessage(message, ByteReader::readVarLong);
     int channelId = (int) (header >>> ChannelFrame.KIND_BITS);
-    Kind kind = KINDS[(int) header & ((1 << ChannelFrame.KIND_BITS) - 1)];
+    Kind kind = decodeMessage(message, _ -> decodeKind(header));
     Channel channel = channels.get(channelId);
     if (kind == Kind.OPEN) {
-      acceptChannel(channelId, message.readString(), message.readString());
+      acceptChannel(
+          channelId,
+          decodeMessage(message, ByteReader::readString),
+          decodeMessage(message, ByteReader::readString));
     } else if (channel != null && kind == Kind.DATA) {
       requireNonNull(channel.handler).onMessage(message);
     } else if (channel != null) {
@@ -113,9 +117,17 @@ final class SharedConnection implements Connection.Handler {
     return channels.values().stream().allMatch(channel -> requireNonNull(channel.handler).isIdle());
   }
 
+  private Kind decodeKind(long header) {
+    Kind kind = KINDS[(int) header & ((1 << ChannelFrame.KIND_BITS) - 1)];
+    if (kind == Kind.OPEN && acceptors == null) {
+      throw new IllegalArgumentException("OPEN from the accepting end");
+    }
+    return kind;
+  }
+
   private void acceptChannel(int channelId, String remoteId, String localId) {
     Function<Connection, Connection.Handler> acceptor =
-        requireNonNull(acceptors, "OPEN from the accepting end").findAcceptor(remoteId, localId);
+        requireNonNull(acceptors).findAcceptor(remoteId, localId);
     if (acceptor == null) {
       sendFrame(channelId, Kind.CLOSE, _ -> {});
       return;

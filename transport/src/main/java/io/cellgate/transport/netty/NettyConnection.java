@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.transport.Connection;
+import io.cellgate.transport.MalformedMessageException;
 import io.cellgate.transport.Message;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -208,7 +209,11 @@ abstract sealed class NettyConnection extends ChannelInboundHandlerAdapter
     }
     if (authenticated) {
       liveness.recordReceive(false);
-      requireNonNull(handler).onMessage(payload);
+      try {
+        requireNonNull(handler).onMessage(payload);
+      } catch (MalformedMessageException e) {
+        abort("its message cannot be decoded: " + e.getMessage());
+      }
       return;
     }
     try {

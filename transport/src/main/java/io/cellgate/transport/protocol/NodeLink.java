@@ -1,5 +1,6 @@
 package io.cellgate.transport.protocol;
 
+import static io.cellgate.transport.MalformedMessageException.decodeMessage;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -29,6 +30,13 @@ public final class NodeLink implements Connection.Handler {
     @Override
     public void writeTo(ByteWriter writer) {
       body.writeTo(writer.writeVarLong(requestId).writeLong(position));
+    }
+  }
+
+  /** The start of a {@link Frame}. Its position is valid only if the body can be decoded too. */
+  public record Envelope(long requestId, long position) {
+    public static Envelope readFrom(ByteReader reader) {
+      return new Envelope(reader.readVarLong(), reader.readLong());
     }
   }
 
@@ -102,23 +110,21 @@ public final class NodeLink implements Connection.Handler {
     connection.send(new Frame(requestId, clock.getPosition(), body));
   }
 
-  /** Reads the envelope, observes the sender's clock and returns the request id. */
-  public static long readEnvelope(ByteReader frame, PositionClock clock) {
-    long requestId = frame.readVarLong();
-    clock.observe(frame.readLong());
-    return requestId;
-  }
-
   @Override
   public void onMessage(ByteReader message) {
-    long requestId = readEnvelope(message, clock);
-    if (requestId == ONE_WAY) {
-      onNotification.accept(Request.readFrom(message));
+    Envelope envelope = decodeMessage(message, Envelope::readFrom);
+    if (envelope.requestId() == ONE_WAY) {
+      Request notification = decodeMessage(message, Request::readFrom);
+      clock.observe(envelope.position());
+      onNotification.accept(notification);
       return;
     }
-    Consumer<Reply> callback = callbacks.remove(requestId);
+    // The callback of a malformed reply must remain for onClose.
+    Reply reply = decodeMessage(message, Reply::readFrom);
+    clock.observe(envelope.position());
+    Consumer<Reply> callback = callbacks.remove(envelope.requestId());
     if (callback != null) {
-      callback.accept(Reply.readFrom(message));
+      callback.accept(reply);
     }
   }
 

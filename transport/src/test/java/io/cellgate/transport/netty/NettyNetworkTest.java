@@ -5,8 +5,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.position.PositionClock;
 import io.cellgate.transport.Connection;
 import io.cellgate.transport.Service;
+import io.cellgate.transport.protocol.NodeLink;
+import io.cellgate.transport.protocol.Reply;
+import io.cellgate.transport.protocol.Request;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -17,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
@@ -195,6 +200,21 @@ class NettyNetworkTest {
     }
     openConnection(createNetwork(1, "local", SECRET), "open");
     assertThat(clientEvents.take()).isEqualTo("open");
+  }
+
+  @Test
+  void malformedReplyFailsItsCall() throws Exception {
+    NettyNetwork client = createNetwork(1, "local", SECRET);
+    PositionClock clock = new PositionClock(() -> 0, () -> 0, 1);
+    CompletableFuture<Reply> reply = new CompletableFuture<>();
+    loop.execute(() -> {
+      client.setFailureListener((_, reason) -> failures.add(reason));
+      // The server echoes a string of the request id's length, which is too short for a reply.
+      new NodeLink("server", loop, client, clock, _ -> {})
+          .call(new Request.GetLastPosition(), reply::complete);
+    });
+    assertThat(reply.get()).isEqualTo(new Reply.Unavailable(true));
+    assertThat(failures.take()).contains("cannot be decoded");
   }
 
   @Test

@@ -1,0 +1,128 @@
+package io.cellgate.cli.operations;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellgate.cli.harness.TestCluster;
+import io.cellgate.cli.harness.Waiting;
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.server.config.ClusterConfig;
+import io.cellgate.server.config.DataDirectory;
+import io.cellgate.server.config.ProcessConfig;
+import io.cellgate.transport.Connection;
+import io.cellgate.transport.Network;
+import io.cellgate.transport.Service;
+import io.cellgate.transport.multiplex.Multiplexer;
+import io.cellgate.transport.netty.Credentials;
+import io.cellgate.transport.netty.EventLoops;
+import io.cellgate.transport.netty.NettyEventLoop;
+import io.cellgate.transport.netty.NettyNetwork;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** A peer that speaks another protocol loses its connection, and no process stops. */
+class MalformedMessageIT {
+  private static final String REPLICA_ID = "shard-0-a-0";
+  private static final String DECODING_ERROR = "its message cannot be decoded";
+
+  /** A varint that does not end. */
+  private static final byte[] MALFORMED = {(byte) 0xFF};
+
+  @AutoClose private final TestCluster cluster = TestCluster.start(1);
+  private final ClusterConfig config = cluster.getConfig();
+  private final String nodeId = config.getTopology().getProcessId(REPLICA_ID);
+  private final Map<String, Long> pids = cluster.getLauncher().findPids(config.getProcessIds());
+  private final EventLoops loops = new EventLoops("test", 1, Throwable::printStackTrace);
+  private final NettyEventLoop loop = loops.getLoops().getFirst();
+
+  @AfterEach
+  void stopLoops() {
+    loops.close();
+  }
+
+  @Test
+  void nodeClosesTheConnectionOfAnotherVersionOrOfAMalformedMessage() throws Exception {
+    ProcessConfig node = config.getProcess(nodeId);
+    try (Socket socket = new Socket(node.host(), node.port())) {
+      socket.getOutputStream().write(new byte[] {0, 0, 0, 4, 0, 0, 0, 2});
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .contains("protocol version is 2");
+    }
+    NettyNetwork network =
+        new NettyNetwork(loop, config.createCredentials(Credentials.OPERATOR_ID));
+    for (Service service : List.of(Service.SHARD, Service.REPLICATION, Service.SNAPSHOT)) {
+      sendUntilClosed(network, nodeId, service, MALFORMED);
+      sendUntilClosed(openEndpoint(network), REPLICA_ID, service, MALFORMED);
+    }
+    // A whole envelope, and a request of an unknown type.
+    sendUntilClosed(
+        openEndpoint(network),
+        REPLICA_ID,
+        Service.SHARD,
+        new byte[] {1, 127, 0, 0, 0, 0, 0, 0, 0, -1});
+    Waiting.waitUntil(
+        "the node logs the cause",
+        () -> {
+          sendUntilClosed(network, nodeId, Service.TRACKING, MALFORMED);
+          return readLog(nodeId).contains(DECODING_ERROR);
+        });
+    assertThat(cluster.getLauncher().findPids(config.getProcessIds())).isEqualTo(pids);
+    Notes.createTable(() -> cluster.connect("a"));
+  }
+
+  @Test
+  void routerClosesTheConnectionOfAMalformedReport() throws Exception {
+    cluster.kill(nodeId);
+    NettyNetwork network = new NettyNetwork(loop, config.createCredentials(nodeId));
+    loop.execute(() ->
+        network.listen(
+            Service.TRACKING,
+            connection -> {
+              connection.send(writer -> writer.writeLong(Long.MAX_VALUE).writeRaw(MALFORMED));
+              return createHandler(() -> {});
+            }));
+    ProcessConfig node = config.getProcess(nodeId);
+    network.bind(config.getListenAddress(node, node.port()));
+    Waiting.waitUntil(
+        "the router logs the cause", () -> readLog("router-a-0").contains(DECODING_ERROR));
+    Notes.createTable(() -> cluster.connect("a"));
+  }
+
+  private Network openEndpoint(Network network) {
+    return new Multiplexer(loop, network, config.getTopology()::getProcessId)
+        .openEndpoint(Credentials.OPERATOR_ID);
+  }
+
+  private void sendUntilClosed(Network network, String peerId, Service service, byte[] message)
+      throws Exception {
+    CompletableFuture<Void> closed = new CompletableFuture<>();
+    loop.execute(() ->
+        network
+            .connect(peerId, service, createHandler(() -> closed.complete(null)))
+            .send(writer -> writer.writeRaw(message)));
+    closed.get(60, SECONDS);
+  }
+
+  private String readLog(String id) throws Exception {
+    return Files.readString(new DataDirectory(config, id).getLogFile());
+  }
+
+  private static Connection.Handler createHandler(Runnable onClose) {
+    return new Connection.Handler() {
+      @Override
+      public void onMessage(ByteReader message) {}
+
+      @Override
+      public void onClose() {
+        onClose.run();
+      }
+    };
+  }
+}
