@@ -126,6 +126,8 @@ public final class Export {
     String token = definition.minToken();
     long minPosition = token == null ? 0 : PositionToken.decode(topology.getClusterId(), token);
     directory.claimForNewExport();
+    // The cut has every write that was acknowledged before this time, and lacks some later ones.
+    Instant startTime = Instant.now();
     DurableCut cut =
         new SnapshotRetainer(
                 client,
@@ -136,11 +138,7 @@ public final class Export {
     try {
       ExportJob job =
           new ExportJob(
-              ExportJob.VERSION,
-              topology.getClusterId(),
-              Instant.now().toString(),
-              definition,
-              cut);
+              ExportJob.VERSION, topology.getClusterId(), startTime.toString(), definition, cut);
       // A mistyped name must not leave a job that can be neither resumed nor replaced.
       var _ = createPlans(job);
       directory.writeJob(job);

@@ -5,7 +5,7 @@ import io.cellgate.export.cut.DurableCut;
 /**
  * The stored identity of an unfinished export.
  *
- * @param startTime when the cut was retained, in ISO 8601; the value of NOW() in filters
+ * @param startTime just before the cut was chosen, in ISO 8601; the value of NOW() in filters
  */
 record ExportJob(
     int version, long clusterId, String startTime, ExportDefinition definition, DurableCut cut) {
