@@ -49,7 +49,7 @@ final class HolderMonitor {
     long elapsedNanos = context.loop().nanoTime() - roundStartNanoTime;
     Map<ReplicaSpec, Reply> current = replies;
     if (current == null) {
-      if (elapsedNanos >= ROUND_INTERVAL_NANOS && !cuts.getReplicatedCuts().isEmpty()) {
+      if (elapsedNanos >= ROUND_INTERVAL_NANOS && needsPeers()) {
         startRound();
       }
     } else if (current.size() == replicas.size() - 1 || elapsedNanos >= ROUND_TIMEOUT_NANOS) {
@@ -63,6 +63,10 @@ final class HolderMonitor {
     }
   }
 
+  boolean needsPeers() {
+    return !cuts.getReplicatedCuts().isEmpty() || !cuts.getUnrenewedExportCuts().isEmpty();
+  }
+
   private void startRound() {
     Map<ReplicaSpec, Reply> current = new HashMap<>();
     replies = current;
@@ -71,6 +75,7 @@ final class HolderMonitor {
       if (!replica.equals(context.spec())) {
         links.callPeer(
             replica.id(), new Request.ListSnapshots(), reply -> current.put(replica, reply));
+        cuts.getUnrenewedExportCuts().forEach(cut -> checkRelease(cut, replica));
       }
     }
   }
@@ -84,14 +89,33 @@ final class HolderMonitor {
         candidates.getFirst().id(),
         cut.createOffer(context.spec().id(), context.loop().nanoTime()),
         reply -> {
-          if (reply instanceof Reply.Failed(DatabaseException error)) {
-            if (error.hasCode(ClusterError.SNAPSHOT_UNAVAILABLE)) {
-              // This replica was unreachable when the owner released the cut.
-              cuts.renew(new Request.RenewSnapshot(cut.getId(), 0, true));
-            } else {
-              offerCut(cut, candidates.subList(1, candidates.size()));
-            }
+          if (isRelease(reply)) {
+            releaseCut(cut);
+          } else if (reply instanceof Reply.Failed) {
+            offerCut(cut, candidates.subList(1, candidates.size()));
           }
         });
+  }
+
+  /** An offer with no lease starts no copy, and is refused if the owner has released the cut. */
+  private void checkRelease(RetainedSnapshot cut, ReplicaSpec peer) {
+    links.callPeer(
+        peer.id(),
+        cut.createOffer(context.spec().id(), cut.expiryNanoTime),
+        reply -> {
+          if (isRelease(reply)) {
+            releaseCut(cut);
+          }
+        });
+  }
+
+  private static boolean isRelease(Reply reply) {
+    return reply instanceof Reply.Failed(DatabaseException error)
+        && error.hasCode(ClusterError.SNAPSHOT_UNAVAILABLE);
+  }
+
+  /** Catches up on a release that this replica missed while it was unreachable or stopped. */
+  private void releaseCut(RetainedSnapshot cut) {
+    cuts.renew(new Request.RenewSnapshot(cut.getId(), 0, true));
   }
 }

@@ -82,6 +82,10 @@ final class RetainedSnapshotReceiver {
       cuts.failCall(call, RetainedSnapshots.RELEASED_BY_OWNER);
       return;
     }
+    if (offer.remainingLeaseNanos() == 0) {
+      call.reply(new Reply.Reached(offer.logIndex()));
+      return;
+    }
     if (current != null && current.getId() == snapshotId) {
       current.offer = offer;
       current.offerNanoTime = context.loop().nanoTime();

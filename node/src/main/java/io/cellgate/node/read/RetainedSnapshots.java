@@ -19,6 +19,7 @@ import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.RetainedSnapshotStatus;
 import io.cellgate.transport.protocol.RetentionOptions;
+import io.cellgate.transport.protocol.SnapshotKind;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -184,6 +185,14 @@ public final class RetainedSnapshots {
   /** Returns the cuts that this replica can offer. */
   List<RetainedSnapshot> getReplicatedCuts() {
     return cuts.values().stream().filter(cut -> cut.replicated && cut.isDurable()).toList();
+  }
+
+  /** Returns the exports' cuts that this process has seen no renewal of, as after a restart. */
+  List<RetainedSnapshot> getUnrenewedExportCuts() {
+    return cuts.values().stream()
+        .filter(
+            cut -> !cut.replicated && cut.isDurable() && cut.terms.kind() == SnapshotKind.EXPORT)
+        .toList();
   }
 
   /** Returns the cut {@code snapshotId}, or fails {@code call} with the reason and returns null. */

@@ -68,7 +68,7 @@ public final class SnapshotReads {
     cuts.runMaintenance();
     receiver.runMaintenance();
     holders.runMaintenance(() -> listCuts(primary));
-    if (receiver.findStatus().isEmpty() && cuts.getReplicatedCuts().isEmpty()) {
+    if (receiver.findStatus().isEmpty() && !holders.needsPeers()) {
       links.closeConnections();
     }
   }

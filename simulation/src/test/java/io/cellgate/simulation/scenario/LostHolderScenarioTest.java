@@ -149,6 +149,18 @@ class LostHolderScenarioTest extends Scenario {
     assertThat(countReceivedCuts()).isZero();
   }
 
+  @Test
+  void holderThatWasDownAtTheReleaseDropsTheCutAfterItsRestart() {
+    startExport(replicaInA, secondInB, replicaInC);
+    replicaInC.getNode().crash();
+    export.releaseCut();
+    runForMillis(1000);
+    replicaInC.getNode().start();
+    runForMillis(10_000);
+    assertThat(export.getHolders()).isEmpty();
+    assertThat(countReceivedCuts()).isZero();
+  }
+
   private void startExport(HostedReplica... holders) {
     run(
         "a",
