@@ -10,10 +10,12 @@ import io.cellgate.server.config.DataDirectory;
 import io.cellgate.server.config.DurableFiles;
 import io.cellgate.server.config.Faults;
 import io.cellgate.server.config.ProcessConfig;
+import io.cellgate.server.config.ProcessOwner;
 import io.cellgate.server.config.StartupSpace;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,6 +30,7 @@ public final class ProcessLauncher {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(15);
   private static final int LOG_TAIL_BYTES = 2000;
+  private static final Path SETSID = Path.of("/usr/bin/setsid");
 
   private final ClusterConfig config;
 
@@ -134,6 +137,10 @@ public final class ProcessLauncher {
             .redirectInput(Redirect.from(Path.of("/dev/null").toFile()))
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(logFile.toFile()));
+    if (ProcessOwner.read(config) == null && Files.isExecutable(SETSID)) {
+      // Signals to the caller's process group, such as Ctrl-C, must not reach a permanent cluster.
+      builder.command().addFirst(SETSID.toString());
+    }
     if (!process.isRouter()) {
       // bin/cellgate sizes the JVM by it, and would otherwise start another JVM to find it.
       builder
