@@ -2,6 +2,7 @@ package io.cellgate.server.config;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.transport.Connection;
@@ -19,6 +20,13 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
+import java.security.spec.AlgorithmParameterSpec;
+import java.security.spec.ECGenParameterSpec;
+import java.security.spec.NamedParameterSpec;
+import java.security.spec.RSAKeyGenParameterSpec;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +35,11 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.sec.ECPrivateKey;
+import org.bouncycastle.asn1.x9.X9ObjectIdentifiers;
 import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.io.pem.PemObject;
 import org.bouncycastle.util.io.pem.PemWriter;
 import org.junit.jupiter.api.AfterEach;
@@ -88,11 +100,26 @@ class MutualTlsTest {
             ECPrivateKey.getInstance(key.parsePrivateKey()).getKey(),
             certificate.getSubjectPublicKeyInfo().getPublicKeyData(),
             key.getPrivateKeyAlgorithm().getParameters());
-    try (PemWriter writer = new PemWriter(Files.newBufferedWriter(keyFile))) {
-      writer.writeObject(new PemObject("EC PRIVATE KEY", traditionalKey.getEncoded()));
-    }
+    writePem(keyFile, "EC PRIVATE KEY", traditionalKey.getEncoded());
     assertThat(connectAsOperator(secrets.loadPeerTls(Credentials.OPERATOR_ID)))
         .isEqualTo("accepted operator");
+  }
+
+  @Test
+  void acceptsRsaAndP384Keys() throws Exception {
+    PeerTls rsa =
+        loadOperatorKey("RSA", new RSAKeyGenParameterSpec(2048, RSAKeyGenParameterSpec.F4));
+    assertThat(connectAsOperator(rsa)).isEqualTo("accepted operator");
+    assertThat(connectAsOperator(loadOperatorKey("EC", new ECGenParameterSpec("secp384r1"))))
+        .isEqualTo("accepted operator");
+  }
+
+  @Test
+  void refusesToLoadKeysThatFailEveryHandshake() {
+    assertThatThrownBy(() -> loadOperatorKey("EC", new ECGenParameterSpec("secp521r1")))
+        .hasMessageContaining("operator.crt is P-521, expected RSA, P-256 or P-384");
+    assertThatThrownBy(() -> loadOperatorKey("Ed25519", NamedParameterSpec.ED25519))
+        .hasMessageContaining("expected RSA, P-256 or P-384");
   }
 
   @Test
@@ -140,6 +167,42 @@ class MutualTlsTest {
   void acceptsCertificateOfALongHostNameOnlyForThatHost() throws Exception {
     assertThat(connectFromLongHost(secrets.loadPeerTls(LONG_HOST))).isEqualTo("accepted client");
     assertThat(connectFromLongHost(secrets.loadPeerTls(LONG_HOST + "2"))).isEqualTo("refused");
+  }
+
+  /** Issues the operator's certificate again, for a new key of {@code algorithm}. */
+  private PeerTls loadOperatorKey(String algorithm, AlgorithmParameterSpec parameters)
+      throws Exception {
+    KeyPairGenerator generator = KeyPairGenerator.getInstance(algorithm);
+    generator.initialize(parameters);
+    KeyPair keys = generator.generateKeyPair();
+    Path certificateFile = secrets.getCertificateFile(Credentials.OPERATOR_ID);
+    X509CertificateHolder issued =
+        CertificateIssuer.readPem(certificateFile, X509CertificateHolder.class);
+    PrivateKey authorityKey =
+        new JcaPEMKeyConverter()
+            .setAlgorithmMapping(X9ObjectIdentifiers.id_ecPublicKey, "EC")
+            .getPrivateKey(
+                CertificateIssuer.readPem(
+                    secrets.getKeyFile(Secrets.AUTHORITY_NAME), PrivateKeyInfo.class));
+    X509CertificateHolder certificate =
+        new JcaX509v3CertificateBuilder(
+                issued.getIssuer(),
+                issued.getSerialNumber(),
+                issued.getNotBefore(),
+                issued.getNotAfter(),
+                issued.getSubject(),
+                keys.getPublic())
+            .build(new JcaContentSignerBuilder("SHA256withECDSA").build(authorityKey));
+    writePem(certificateFile, "CERTIFICATE", certificate.getEncoded());
+    writePem(
+        secrets.getKeyFile(Credentials.OPERATOR_ID), "PRIVATE KEY", keys.getPrivate().getEncoded());
+    return secrets.loadPeerTls(Credentials.OPERATOR_ID);
+  }
+
+  private static void writePem(Path file, String type, byte[] content) throws IOException {
+    try (PemWriter writer = new PemWriter(Files.newBufferedWriter(file))) {
+      writer.writeObject(new PemObject(type, content));
+    }
   }
 
   private Secrets issueCertificates(String name) {

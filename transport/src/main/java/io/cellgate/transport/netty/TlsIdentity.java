@@ -8,8 +8,10 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
+import java.security.PublicKey;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.ECPublicKey;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
 import java.util.List;
@@ -41,6 +43,19 @@ public record TlsIdentity(Path certificateFile, Path keyFile) {
 
   private record Decoded(PrivateKey key, List<X509Certificate> chain) {}
 
+  /** BoringSSL loads other keys too, and then fails every handshake. */
+  private void requireSupportedKey(PublicKey key) {
+    int fieldBits =
+        key instanceof ECPublicKey ecKey
+            ? ecKey.getParams().getCurve().getField().getFieldSize()
+            : 0;
+    if (!key.getAlgorithm().equals("RSA") && fieldBits != 256 && fieldBits != 384) {
+      throw new IllegalArgumentException(
+          "the key of %s is %s, expected RSA, P-256 or P-384"
+              .formatted(certificateFile, fieldBits > 0 ? "P-" + fieldBits : key.getAlgorithm()));
+    }
+  }
+
   /** Returns null unless the key is in PKCS #8 format. */
   private @Nullable Decoded decodeFiles() throws SSLException {
     try (InputStream certificates = Files.newInputStream(certificateFile)) {
@@ -49,6 +64,9 @@ public record TlsIdentity(Path certificateFile, Path keyFile) {
           CertificateFactory.getInstance("X.509").generateCertificates(certificates).stream()
               .map(X509Certificate.class::cast)
               .toList();
+      if (!chain.isEmpty()) {
+        requireSupportedKey(chain.getFirst().getPublicKey());
+      }
       if (!key.find() || chain.isEmpty()) {
         return null;
       }
