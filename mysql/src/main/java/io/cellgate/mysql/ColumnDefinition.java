@@ -44,6 +44,18 @@ public record ColumnDefinition(
     return collationId != BINARY_COLLATION_ID;
   }
 
+  boolean isStoredText() {
+    return type == FieldType.BLOB && isText() && !originalName.isEmpty();
+  }
+
+  /**
+   * Returns this column for a result without conversion, in which each byte of a TEXT column stays
+   * one byte. Drivers derive TINYTEXT to LONGTEXT from that length.
+   */
+  ColumnDefinition withStoredLength() {
+    return isStoredText() ? withCharacterSet(collationId, 1) : this;
+  }
+
   /** Returns this utf8mb4 column with {@code newCollationId}. */
   ColumnDefinition withCharacterSet(int newCollationId, int maxBytesPerCharacter) {
     return new ColumnDefinition(

@@ -24,6 +24,7 @@ public final class ResponseWriter {
   private final MysqlConnection connection;
   private final PacketWriter packets;
   private @Nullable ClientCharacterSet characterSet;
+  private boolean convertsResults = true;
   private boolean isBinary;
 
   /** The {@link StatusFlags} of the current command, besides the session's. */
@@ -42,9 +43,14 @@ public final class ResponseWriter {
     this.packets = packets;
   }
 
-  /** Sets the character set of result sets and errors. Null stands for utf8mb4. */
-  public void setCharacterSet(@Nullable ClientCharacterSet characterSet) {
+  /**
+   * Sets the character set of result sets and errors. Null stands for utf8mb4.
+   *
+   * @param convertsResults false if the client has asked for results as they are stored
+   */
+  public void setCharacterSet(@Nullable ClientCharacterSet characterSet, boolean convertsResults) {
     this.characterSet = characterSet;
+    this.convertsResults = convertsResults;
   }
 
   public void writeOk() {
@@ -204,7 +210,9 @@ public final class ResponseWriter {
 
   private void writeDefinitions(ResultColumns columns) {
     packets.writePackets(
-        characterSet == null ? columns.getPackets() : columns.getPackets(characterSet));
+        characterSet == null
+            ? columns.getPackets(convertsResults)
+            : columns.getPackets(characterSet));
   }
 
   private void writeColumns(ResultColumns columns) {

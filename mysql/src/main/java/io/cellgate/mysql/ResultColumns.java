@@ -13,6 +13,7 @@ public final class ResultColumns {
 
   private final List<ColumnDefinition> definitions;
   private final byte[] packets;
+  private final byte[] unconvertedPackets;
   private final int lastFloatIndex;
 
   /** By the ordinal of a character set. Threads that race store equal values. */
@@ -20,21 +21,27 @@ public final class ResultColumns {
       new AtomicReferenceArray<>(ClientCharacterSet.values().length);
 
   public ResultColumns(List<ColumnDefinition> columns) {
-    this(columns, null);
-  }
-
-  private ResultColumns(List<ColumnDefinition> columns, @Nullable ClientCharacterSet characterSet) {
     definitions = List.copyOf(columns);
     lastFloatIndex =
         columns.stream().map(ColumnDefinition::type).toList().lastIndexOf(FieldType.FLOAT);
+    packets = encodePackets(columns, null);
+    unconvertedPackets =
+        columns.stream().anyMatch(ColumnDefinition::isStoredText)
+            ? encodePackets(columns.stream().map(ColumnDefinition::withStoredLength).toList(), null)
+            : packets;
+  }
+
+  private static byte[] encodePackets(
+      List<ColumnDefinition> columns, @Nullable ClientCharacterSet characterSet) {
     ByteBuf output = Unpooled.buffer();
     for (ColumnDefinition column : columns) {
       int start = output.writerIndex();
       column.writeTo(output.writeIntLE(0), characterSet);
       output.setMediumLE(start, output.writerIndex() - start - PacketDecoder.HEADER_LENGTH);
     }
-    packets = ByteBufUtil.getBytes(output);
+    byte[] bytes = ByteBufUtil.getBytes(output);
     output.release();
+    return bytes;
   }
 
   public int getCount() {
@@ -51,8 +58,8 @@ public final class ResultColumns {
   }
 
   /** Returns one packet per column, without sequence ids. */
-  byte[] getPackets() {
-    return packets;
+  byte[] getPackets(boolean convertsResults) {
+    return convertsResults ? packets : unconvertedPackets;
   }
 
   byte[] getPackets(ClientCharacterSet characterSet) {
@@ -60,7 +67,7 @@ public final class ResultColumns {
     if (converted == null) {
       List<ColumnDefinition> columns =
           definitions.stream().map(characterSet::convertColumn).toList();
-      converted = new ResultColumns(columns, characterSet).packets;
+      converted = encodePackets(columns, characterSet);
       convertedPackets.set(characterSet.ordinal(), converted);
     }
     return converted;

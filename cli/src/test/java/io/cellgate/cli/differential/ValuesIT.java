@@ -67,6 +67,25 @@ class ValuesIT {
     }
   }
 
+  /** MySQL rounds these parameters in some plans, and in none after it prepares them again. */
+  @Test
+  void exactParameterKeepsItsDigitsAfterAnExecutionWithDoubles() throws Exception {
+    try (ProtocolClient client = connectToNewDatabase()) {
+      client.requireSuccess("CREATE TABLE t (id BIGINT PRIMARY KEY, amount DECIMAL(38,18))");
+      client.requireSuccess(
+          "INSERT INTO t VALUES (9007199254740993, 1234.567890123456789012), (9007199254740992, 1)");
+      for (String condition :
+          List.of(
+              "id IN (?, ?) with DOUBLE:5; DOUBLE:6 then LONGLONG:9007199254740993; LONGLONG:7",
+              "id = ? with DOUBLE:5 then STRING:9007199254740993",
+              "amount = ? with DOUBLE:0.5 then DECIMAL:1234.567890123456789012")) {
+        assertThat(runStatement(client, "SELECT id FROM t WHERE " + condition))
+            .as(condition)
+            .isEqualTo("9007199254740993");
+      }
+    }
+  }
+
   private static ProtocolClient connectToNewDatabase() throws Exception {
     TestCluster cluster = TestCluster.getShared();
     ProtocolClient client = new ProtocolClient(cluster.getPort("a"), cluster.getPassword());

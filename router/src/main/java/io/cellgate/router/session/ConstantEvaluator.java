@@ -68,7 +68,12 @@ public final class ConstantEvaluator implements Scope {
       settings.stream()
           .flatMap(ConstantEvaluator::getValues)
           .filter(value -> !(value instanceof Expression.Default))
-          .forEach(binder::bind);
+          .forEach(value -> {
+            if (value instanceof Expression.Parameter parameter) {
+              inference.inheritType(parameter);
+            }
+            binder.bind(value);
+          });
     }
     return inference.createSignature();
   }

@@ -93,7 +93,9 @@ public final class SessionState implements StatementEnvironment, VariableReader 
     isLoadingTable = false;
     principal = newPrincipal;
     settings = newSettings;
-    connection.getResponses().setCharacterSet(settings.getResultCharacterSet());
+    connection
+        .getResponses()
+        .setCharacterSet(settings.getResultCharacterSet(), settings.convertsResults());
     connection.setIdleTimeout(settings.getIdleTimeout());
     userVariables.clear();
     unreportedChanges = null;
@@ -196,7 +198,9 @@ public final class SessionState implements StatementEnvironment, VariableReader 
 
   public void setSettings(SessionSettings newSettings, Set<String> assignedNames) {
     settings = newSettings;
-    connection.getResponses().setCharacterSet(settings.getResultCharacterSet());
+    connection
+        .getResponses()
+        .setCharacterSet(settings.getResultCharacterSet(), settings.convertsResults());
     for (String name : assignedNames) {
       if (settings.isTracked(name)) {
         addChange(name, StateChange.ofVariable(name, settings.formatValue(name)));

@@ -114,6 +114,11 @@ public final class SessionSettings {
     return CharacterSets.findClientSet(getValue(SystemVariables.CHARACTER_SET_RESULTS));
   }
 
+  public boolean convertsResults() {
+    Object characterSet = getValue(SystemVariables.CHARACTER_SET_RESULTS);
+    return characterSet != null && !characterSet.equals("binary");
+  }
+
   public boolean isLatin1() {
     return getText(SystemVariables.CHARACTER_SET_CLIENT).equals("latin1")
         && getText(SystemVariables.CHARACTER_SET_CONNECTION).equals("latin1");

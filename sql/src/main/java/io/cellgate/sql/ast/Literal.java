@@ -14,7 +14,7 @@ public record Literal(Kind kind, @Nullable Object value) implements Expression {
   /** The lexical type, which determines the class of {@code value}. */
   public enum Kind {
     NULL,
-    /** A Long. TRUE and FALSE are 1 and 0. */
+    /** A Long. */
     INTEGER,
     /** A Long that holds the bits of an integer from 2^63 to 2^64 - 1. */
     UNSIGNED,
@@ -27,7 +27,9 @@ public record Literal(Kind kind, @Nullable Object value) implements Expression {
     /** A byte[] from {@code _binary'...'}. */
     BINARY,
     /** A byte[] from a hexadecimal or bit literal, which is a number in a numeric context. */
-    HEXADECIMAL
+    HEXADECIMAL,
+    /** TRUE or FALSE, as the Long 1 or 0. Unlike an integer, it is no position in ORDER BY. */
+    BOOLEAN
   }
 
   public static Literal ofLong(long value) {

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class TableBuilder {
   private final long id;
   private final @Nullable CatalogTable original;
+  private final TableDefinition template;
   private final List<ColumnDefinition> columns = new ArrayList<>();
   private final List<IndexDefinition> indexes = new ArrayList<>();
 
@@ -51,6 +52,7 @@ final class TableBuilder {
   private TableBuilder(long id, @Nullable CatalogTable original, TableDefinition template) {
     this.id = id;
     this.original = original;
+    this.template = template;
     database = template.database();
     name = template.name();
     collation = template.collation();
@@ -65,6 +67,7 @@ final class TableBuilder {
     TableBuilder builder = new TableBuilder(id, null, source.definition());
     builder.nextIndexId = source.nextIndexId();
     builder.removeIndexes(index -> !index.readable());
+    builder.sortIndexes();
     return builder;
   }
 
@@ -98,7 +101,7 @@ final class TableBuilder {
     secondaryKeys.remove(primaryKey);
     secondaryKeys.forEach(key -> builder.addKey(key, false));
     builder.markReadable(_ -> true);
-    builder.indexes.sort(Comparator.comparingInt(builder::getIndexRank));
+    builder.sortIndexes();
     TableRules.checkAutoIncrement(builder.createDefinition());
     String shardColumn =
         Objects.requireNonNullElse(create.shardColumn(), primaryKey.columns().getFirst());
@@ -234,6 +237,7 @@ final class TableBuilder {
   CatalogTable build(long version) {
     TableDefinition definition = createDefinition();
     TableRules.checkTable(definition);
+    TableSizeLimits.checkSizes(definition, template);
     if (hasDroppedKey) {
       // Another statement's build can still fail, so its index is no substitute.
       TableRules.checkAutoIncrement(
@@ -267,6 +271,10 @@ final class TableBuilder {
   private TableDefinition createDefinition(List<IndexDefinition> selectedIndexes) {
     return new TableDefinition(
         id, database, name, columns, selectedIndexes, shardKeyColumn, collation, comment);
+  }
+
+  private void sortIndexes() {
+    indexes.sort(Comparator.comparingInt(this::getIndexRank));
   }
 
   /** MySQL's order of keys. It decides which duplicate an INSERT reports or updates. */

@@ -61,8 +61,9 @@ public record ExecutionContext(
     }
     Object value = expression.evaluate(Row.EMPTY, parameters);
     double count = value == null ? -1 : Numbers.toDouble(value);
-    if (count < 0) {
-      throw SqlError.WRONG_ARGUMENTS.toException("LIMIT and OFFSET must not be negative or NULL");
+    if (count < 0 || count != Math.rint(count)) {
+      throw SqlError.WRONG_ARGUMENTS.toException(
+          "LIMIT and OFFSET must not be negative, fractional or NULL");
     }
     return Math.round(count);
   }

@@ -24,7 +24,12 @@ final class GroupMerge implements RowSource {
   private final QueryMemory memory;
   private final GroupTable groups;
   private final ByteWriter scratch = new ByteWriter();
+  private final long stepsPerGroup;
   private long countedBytes;
+
+  /** The {@link ValueBudget} steps since the event loop last ran other tasks. */
+  private long stepCount;
+
   private boolean inputFinished;
 
   GroupMerge(
@@ -39,14 +44,20 @@ final class GroupMerge implements RowSource {
     this.parameters = parameters;
     this.memory = memory;
     groups = new GroupTable(aggregation);
+    stepsPerGroup = query.countRouterNodes();
   }
 
   @Override
   public @Nullable EncodedRow pollRow() {
-    while (completeFirstGroup()) {
+    while (!isPaused() && completeFirstGroup()) {
       Row group = groups.removeFirstGroup();
       countMemory();
-      EncodedRow row = ValueBudget.<@Nullable EncodedRow>callLimited(() -> projectGroup(group));
+      EncodedRow row =
+          ValueBudget.<@Nullable EncodedRow>callLimited(() -> {
+            EncodedRow projected = projectGroup(group);
+            stepCount += stepsPerGroup + ValueBudget.getStepCount();
+            return projected;
+          });
       if (row != null) {
         return row;
       }
@@ -67,7 +78,16 @@ final class GroupMerge implements RowSource {
 
   @Override
   public boolean isFinished() {
-    return inputFinished;
+    return inputFinished && !isPaused();
+  }
+
+  /** Returns whether no row follows until the event loop has run its other tasks. */
+  boolean isPaused() {
+    return stepCount >= ValueBudget.PAGE_STEPS;
+  }
+
+  void resume() {
+    stepCount = 0;
   }
 
   /** Reads input until the first group is complete, and returns whether there is such a group. */

@@ -7,7 +7,6 @@ import io.cellgate.sql.plan.Operation;
 import io.cellgate.sql.program.ColumnAssignment;
 import io.cellgate.sql.program.InsertResult;
 import io.cellgate.sql.schema.ColumnDefinition;
-import io.cellgate.sql.type.Assignment;
 import io.cellgate.sql.type.Row;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,9 +63,7 @@ record InsertedRows(List<@Nullable Object[]> rows, InsertResult.@Nullable Failur
     for (int index = 0; index < values.length; index++) {
       ColumnDefinition column = columns.get(index);
       if (values[index] == null && !column.hasDefault() && !isAssigned(index, assignments)) {
-        Warnings.raiseWarning(column.createNoDefaultError());
-        values[index] =
-            column.nullable() ? null : Assignment.getImplicitDefault(column.type(), column.name());
+        values[index] = column.substituteMissingValue();
       }
     }
   }

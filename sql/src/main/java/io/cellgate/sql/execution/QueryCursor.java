@@ -1,5 +1,6 @@
 package io.cellgate.sql.execution;
 
+import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
@@ -31,6 +32,7 @@ final class QueryCursor {
   /** OFFSET plus LIMIT. */
   private final long endIndex;
 
+  private @Nullable GroupMerge groups;
   private long rowIndex;
   private boolean finished;
 
@@ -66,7 +68,11 @@ final class QueryCursor {
         if (rows.isFinished()) {
           break;
         }
-        fetchPages();
+        if (groups != null && groups.isPaused()) {
+          yieldLoop(groups::resume);
+        } else {
+          fetchPages();
+        }
         return true;
       }
       if (rowIndex++ >= offset) {
@@ -83,6 +89,12 @@ final class QueryCursor {
       unlockSurplus(lastLockedKey);
     }
     return true;
+  }
+
+  /** Runs {@code nextStep} after the other tasks of the event loop, such as a KILL. */
+  private void yieldLoop(Runnable nextStep) {
+    Callback<Runnable> callback = execution.awaitResult(Runnable::run);
+    execution.context.environment().getLoop().execute(() -> callback.onSuccess(nextStep));
   }
 
   private void unlockSurplus(byte[] lastSortKey) {
@@ -124,9 +136,10 @@ final class QueryCursor {
     RowSource source;
     if (query.program().rowOutput() instanceof Aggregation aggregation) {
       source = combineShards(aggregation.sorted());
-      source =
+      groups =
           new GroupMerge(
               source, aggregation, query, execution.context.parameters(), execution.memory);
+      source = groups;
     } else {
       source =
           combineShards(

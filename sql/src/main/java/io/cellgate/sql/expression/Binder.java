@@ -73,15 +73,37 @@ public final class Binder {
     if (type.kind() == TypeKind.FLOAT && columnFamily.isStringOrBytes()) {
       throw SqlError.unsupported("assigning a FLOAT to a string column; add CAST(... AS CHAR)");
     }
+    boolean isTextColumn =
+        columnFamily.isStringOrBytes()
+            && columnType.kind() != TypeKind.ENUM
+            && columnType.kind() != TypeKind.JSON;
+    if (isTextColumn && type.kind() == TypeKind.DECIMAL) {
+      return toAssignedText(value);
+    }
     // Only the expression's type knows how many fractional digits its text has.
-    boolean hasScale = type.kind() == TypeKind.DECIMAL || type.getFamily().isTemporal();
-    if (hasScale
-        && columnFamily.isStringOrBytes()
-        && columnType.kind() != TypeKind.ENUM
-        && columnType.kind() != TypeKind.JSON) {
+    if (isTextColumn && type.getFamily().isTemporal()) {
       return coercions.toText(value);
     }
     return value;
+  }
+
+  /** MySQL stores the digits of a DECIMAL's value, which can be more or fewer than its type's. */
+  private static BoundExpression toAssignedText(BoundExpression decimal) {
+    if (hasFractionalSeconds(decimal)) {
+      throw SqlError.unsupported(
+          "assigning a number computed from fractional seconds to a string column; add a CAST");
+    }
+    return Call.of(Operator.PLAIN_TEXT, SqlType.STRING, decimal);
+  }
+
+  private static boolean hasFractionalSeconds(BoundExpression value) {
+    SqlType type = value.type();
+    if (type.kind() != TypeKind.DECIMAL) {
+      return type.getFamily().isTemporal() && type.scale() > 0;
+    }
+    return value instanceof Call call
+        && call.operator() != Operator.CAST
+        && call.operands().stream().anyMatch(Binder::hasFractionalSeconds);
   }
 
   /** Binds a value that is converted to {@code type} later, so a bare parameter is not. */

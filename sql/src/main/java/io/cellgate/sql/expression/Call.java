@@ -34,6 +34,8 @@ public record Call(Operator operator, SqlType type, List<BoundExpression> operan
   }
 
   @Nullable Object evaluateOperand(int index, Row row, @Nullable Object[] parameters) {
-    return operands.get(index).evaluate(row, parameters);
+    Object value = operands.get(index).evaluate(row, parameters);
+    ValueBudget.chargeReads(value, 1);
+    return value;
   }
 }

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 public final class ConstantFolding {
   private static final int MAX_FOLDED_BYTES = 1024;
 
+  private static final int MIN_LONG_LIST_SIZE = 64;
+
   private ConstantFolding() {}
 
   /** Returns an expression with the same value or error as {@code expression} for every row. */
@@ -34,6 +36,22 @@ public final class ConstantFolding {
     return call.operator() == Operator.IN && areConstants(operands.subList(1, operands.size()))
         ? sortCandidates(folded)
         : folded;
+  }
+
+  /** Returns whether {@code expression} has an IN list that is too long to search linearly. */
+  public static boolean hasLongList(BoundExpression expression) {
+    if (!(expression instanceof Call call)) {
+      return false;
+    }
+    if (call.operator() == Operator.IN && call.operands().size() > MIN_LONG_LIST_SIZE) {
+      return true;
+    }
+    for (BoundExpression operand : call.operands()) {
+      if (hasLongList(operand)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean areConstants(List<BoundExpression> operands) {

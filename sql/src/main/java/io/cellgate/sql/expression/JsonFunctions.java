@@ -38,9 +38,10 @@ final class JsonFunctions {
 
   static Object isValid(Call call, Object[] values) {
     try {
-      JsonText.parse((String) values[0]);
+      JsonText.normalize((String) values[0]);
       return Values.fromBoolean(true);
-    } catch (DatabaseException _) {
+    } catch (DatabaseException e) {
+      requireSyntaxError(e);
       return Values.fromBoolean(false);
     }
   }
@@ -57,7 +58,15 @@ final class JsonFunctions {
     try {
       return reader.apply(text);
     } catch (DatabaseException e) {
+      requireSyntaxError(e);
       throw SqlError.INVALID_JSON_ARGUMENT.toException(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** A document that exceeds a limit is not invalid. */
+  private static void requireSyntaxError(DatabaseException error) {
+    if (!error.hasCode(SqlError.INVALID_JSON)) {
+      throw error;
     }
   }
 

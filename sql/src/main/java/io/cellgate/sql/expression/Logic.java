@@ -2,6 +2,7 @@ package io.cellgate.sql.expression;
 
 import io.cellgate.sql.type.Row;
 import io.cellgate.sql.type.SqlType;
+import io.cellgate.sql.type.ValueBudget;
 import io.cellgate.sql.type.Values;
 import java.util.Collections;
 import java.util.Comparator;
@@ -64,6 +65,7 @@ final class Logic {
     if (value == null) {
       return null;
     }
+    ValueBudget.chargeReads(value, call.operands().size() - 1);
     boolean hasNull = false;
     for (int index = 1; index < call.operands().size(); index++) {
       Object candidate = call.evaluateOperand(index, row, parameters);
@@ -81,6 +83,8 @@ final class Logic {
     if (value == null) {
       return null;
     }
+    ValueBudget.chargeReads(
+        value, Integer.SIZE - 1 - Integer.numberOfLeadingZeros(call.operands().size()));
     SqlType type = call.getOperandType(0);
     int index =
         Collections.binarySearch(

@@ -5,6 +5,7 @@ import static io.cellgate.sql.expression.Evaluator.evaluateAllOperands;
 import static io.cellgate.sql.expression.Evaluator.propagateNull;
 import static io.cellgate.sql.expression.StringFunctions.acceptBytes;
 
+import io.cellgate.sql.schema.ColumnDefinition;
 import io.cellgate.sql.type.Numbers;
 import io.cellgate.sql.type.Row;
 import io.cellgate.sql.type.TextFormat;
@@ -51,7 +52,7 @@ public enum Operator {
   COLLATE(propagateNull(Conversions::convert)),
   /** CONVERT of a branch of CASE to the common type, which a further conversion replaces. */
   BRANCH_CONVERT(propagateNull(Conversions::convert)),
-  /** The text of a DECIMAL parameter, which has the digits that the client sent. */
+  /** The text of a DECIMAL with the digits of its value, not of its type. */
   PLAIN_TEXT(propagateNull((_, values) -> TextFormat.toText(values[0]))),
   /**
    * Text or a floating-point number as the exact number that an integer column is compared with.
@@ -62,6 +63,11 @@ public enum Operator {
 
   /** The 64 bits of a parameter that is not a number, in a bit operation. */
   TEXT_TO_BITS(propagateNull(Conversions::convertTextToBits)),
+  /** DEFAULT for a column without one. The operands are its name and whether it is nullable. */
+  MISSING_VALUE(
+      propagateNull((call, values) ->
+          ColumnDefinition.of((String) values[0], call.type(), Values.isTrue(values[1]))
+              .substituteMissingValue())),
   /** Its operand, which is refused unless it is an integer. */
   REQUIRE_INTEGER(propagateNull(Conversions::requireInteger)),
   /** A negative number, 0 or a positive number, by the order of JSON values. */

@@ -14,6 +14,10 @@ public final class ParameterHistory {
   /** {@code derived} is the statement's signature in the current catalog. */
   public ParameterSignature.Binding bindValues(
       ParameterSignature derived, @Nullable Object[] parameters) {
+    // MySQL also starts anew whenever it prepares the statement again.
+    if (replacement != null && replacement.current().roundsExactValue(derived, parameters)) {
+      replacement = null;
+    }
     ParameterSignature current =
         replacement != null && replacement.derived().hasTypesOf(derived)
             ? replacement.current()

@@ -65,7 +65,7 @@ public final class ParameterInference {
     modes[parameter.index()] = ParameterSignature.Mode.ACTUAL;
   }
 
-  void inheritType(Parameter parameter) {
+  public void inheritType(Parameter parameter) {
     modes[parameter.index()] = ParameterSignature.Mode.INHERITED;
   }
 

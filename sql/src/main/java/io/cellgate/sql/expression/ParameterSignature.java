@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ParameterSignature {
   private static final SqlType DECIMAL = SqlType.ofDecimal(SqlType.MAX_SCALE);
+
+  /** A DOUBLE keeps every decimal number of this many digits. */
+  private static final int DOUBLE_DIGITS = 15;
 
   private final List<BoundExpression> slots;
   private final List<SqlType> describedTypes;
@@ -120,7 +124,7 @@ public final class ParameterSignature {
     List<BoundExpression> changedSlots = null;
     for (int index = 0; index < values.length; index++) {
       Object value = values[index];
-      if (usesDerivedTypes && isAssignedToString(index)) {
+      if (isAssignedToString(index)) {
         value = truncateToSeconds(value);
       }
       BoundExpression expression =
@@ -137,6 +141,23 @@ public final class ParameterSignature {
       values[index] = value == null ? null : convertValue(expression, toValue(value));
     }
     return new Binding(values, changedSlots == null ? slots : changedSlots, usesDerivedTypes);
+  }
+
+  /** Returns whether a DOUBLE type that {@code derived} lacks would round an exact parameter. */
+  boolean roundsExactValue(ParameterSignature derived, @Nullable Object[] parameters) {
+    return IntStream.range(0, parameters.length)
+        .anyMatch(index ->
+            slots.get(index).type().getFamily() == TypeFamily.FLOATING_POINT
+                && derived.slots.get(index).type().getFamily().isExactNumber()
+                && exceedsDoublePrecision(toValue(parameters[index])));
+  }
+
+  private static boolean exceedsDoublePrecision(@Nullable Object value) {
+    boolean isExactNumber =
+        value instanceof Long
+            || value instanceof BigDecimal
+            || (value != null && isText(value) && Numbers.isNumber(TextFormat.toText(value)));
+    return isExactNumber && Numbers.toDecimal(requireNonNull(value)).precision() > DOUBLE_DIGITS;
   }
 
   boolean hasTypesOf(ParameterSignature other) {
@@ -208,8 +229,7 @@ public final class ParameterSignature {
   private BoundExpression bindValue(int index, Object value, boolean usesDerivedTypes) {
     SqlType derived = slots.get(index).type();
     Mode mode = modes.get(index);
-    boolean hasTime = value instanceof LocalDateTime || value instanceof Duration;
-    if (mode == Mode.ACTUAL && !(hasTime && !usesDerivedTypes && isAssignedToString(index))) {
+    if (mode == Mode.ACTUAL) {
       return new ParameterSlot(index, SqlType.ofValue(toValue(value)));
     }
     if (mode == Mode.NEGATED && value instanceof BigInteger unsigned) {

@@ -3,7 +3,6 @@ package io.cellgate.sql.expression;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cellgate.sql.SqlError;
-import io.cellgate.sql.type.Collation;
 import io.cellgate.sql.type.ValueBudget;
 import io.cellgate.sql.type.Values;
 import java.util.Arrays;
@@ -27,13 +26,14 @@ final class StringSearch {
     checkCost((String) values[0], (String) values[1]);
     int[] text = ((String) values[0]).codePoints().toArray();
     int[] pattern = parsePattern((String) values[1], (String) values[2]);
-    Collation collation = call.getOperandType(0).collation();
     int textIndex = 0;
     int patternIndex = 0;
     // Only the last % needs backtracking: where the pattern resumes, and where it was last tried.
     int resumePatternIndex = -1;
     int resumeTextIndex = 0;
+    CollatedMatcher matcher = new CollatedMatcher(call.getOperandType(0).collation());
     while (textIndex < text.length || patternIndex < pattern.length) {
+      matcher.addSteps(1);
       boolean hasPattern = patternIndex < pattern.length;
       if (hasPattern && pattern[patternIndex] == ANY_SEQUENCE) {
         resumePatternIndex = ++patternIndex;
@@ -41,17 +41,18 @@ final class StringSearch {
       } else if (hasPattern
           && textIndex < text.length
           && (pattern[patternIndex] == ANY_CHARACTER
-              || collation.areCharactersEqual(text[textIndex], pattern[patternIndex]))) {
+              || matcher.areCharactersEqual(text[textIndex], pattern[patternIndex]))) {
         textIndex++;
         patternIndex++;
       } else if (resumePatternIndex >= 0 && resumeTextIndex < text.length) {
         patternIndex = resumePatternIndex;
         textIndex = ++resumeTextIndex;
       } else {
-        return Values.fromBoolean(false);
+        break;
       }
     }
-    return Values.fromBoolean(true);
+    matcher.chargeSteps();
+    return Values.fromBoolean(textIndex == text.length && patternIndex == pattern.length);
   }
 
   /** LOCATE(substring, text[, position]). As in MySQL, a match has as many bytes as substring. */
@@ -59,7 +60,6 @@ final class StringSearch {
     String substring = (String) values[0];
     String text = (String) values[1];
     checkCost(substring, text);
-    Collation collation = call.getOperandType(0).collation();
     long firstPosition = values.length > 2 ? (Long) values[2] : 1;
     if (substring.isEmpty() && values.length > 2) {
       throw SqlError.unsupported("LOCATE of an empty string from a position");
@@ -67,18 +67,10 @@ final class StringSearch {
     if (firstPosition < 1) {
       return 0L;
     }
-    byte[] bytes = text.getBytes(UTF_8);
-    int matchLength = substring.getBytes(UTF_8).length;
-    long position = 0;
-    for (int offset = 0; offset + matchLength <= bytes.length; offset++) {
-      if (isCharacterStart(bytes, offset)
-          && ++position >= firstPosition
-          && isCharacterStart(bytes, offset + matchLength)
-          && areEqual(new String(bytes, offset, matchLength, UTF_8), substring, collation)) {
-        return position;
-      }
-    }
-    return 0L;
+    CollatedMatcher matcher = new CollatedMatcher(call.getOperandType(0).collation());
+    long position = matcher.findSubstring(text, substring, firstPosition);
+    matcher.chargeSteps();
+    return position;
   }
 
   /**
@@ -90,25 +82,10 @@ final class StringSearch {
     if (list.getBytes(UTF_8).length < ((String) values[0]).getBytes(UTF_8).length) {
       return 0L;
     }
-    Collation collation = call.getOperandType(0).collation();
-    String[] candidates = list.isEmpty() ? new String[0] : list.split(",", -1);
-    for (int index = 0; index < candidates.length; index++) {
-      if (areEqual(candidates[index], (String) values[0], collation)) {
-        return index + 1L;
-      }
-    }
-    return 0L;
-  }
-
-  private static boolean isCharacterStart(byte[] utf8, int offset) {
-    return offset == utf8.length || (utf8[offset] & 0xC0) != 0x80;
-  }
-
-  /** The suffix makes trailing spaces significant under every collation. */
-  private static boolean areEqual(String left, String right, Collation collation) {
-    return collation.isCaseSensitive()
-        ? left.equals(right)
-        : collation.compare(left + '.', right + '.') == 0;
+    CollatedMatcher matcher = new CollatedMatcher(call.getOperandType(0).collation());
+    long position = matcher.findElement(list, (String) values[0]);
+    matcher.chargeSteps();
+    return position;
   }
 
   static Object replace(Call call, Object[] values) {

@@ -11,6 +11,7 @@ import io.cellgate.sql.type.SqlType;
 import io.cellgate.sql.type.TextFormat;
 import io.cellgate.sql.type.TypeFamily;
 import io.cellgate.sql.type.TypeKind;
+import java.util.EnumSet;
 import java.util.HexFormat;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -71,6 +72,9 @@ final class CreateStatements {
       case null -> null;
       case byte[] bytes ->
           bytes.length == 0 ? "" : "0x" + HexFormat.of().withUpperCase().formatHex(bytes);
+      // The shortest digits of the largest FLOAT exceed it when they are read as a DOUBLE.
+      case Float number when Math.abs(number) == Float.MAX_VALUE ->
+          TextFormat.formatString(SqlType.DOUBLE, number.doubleValue());
       case Object value ->
           column.type().kind() == TypeKind.BIT
               ? "b'" + value + "'"
@@ -115,7 +119,11 @@ final class CreateStatements {
           column.defaultKind() == DefaultKind.CURRENT_TIMESTAMP
               || type.kind() == TypeKind.BIT
               || (type.getFamily() == TypeFamily.BYTES && !defaultText.isEmpty());
-      text.append(" DEFAULT ").append(literal ? defaultText : quoteString(defaultText));
+      String value = literal ? defaultText : quoteString(defaultText);
+      // MySQL accepts a default of these types only as an expression.
+      boolean isExpression =
+          EnumSet.of(TypeKind.TEXT, TypeKind.BLOB, TypeKind.JSON).contains(type.kind());
+      text.append(" DEFAULT ").append(isExpression ? "(" + value + ")" : value);
     } else if (column.nullable()
         && column.hasDefault()
         && type.kind() != TypeKind.TEXT

@@ -57,7 +57,7 @@ final class OperandParser {
         tokens.advance();
         yield keyword.equals("NULL")
             ? Literal.NULL
-            : Literal.ofLong(keyword.equals("TRUE") ? 1 : 0);
+            : new Literal(Literal.Kind.BOOLEAN, keyword.equals("TRUE") ? 1L : 0L);
       }
       case "CASE" -> parseCase();
       case "INTERVAL" -> {

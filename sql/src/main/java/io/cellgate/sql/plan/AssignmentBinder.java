@@ -5,12 +5,15 @@ import io.cellgate.sql.ast.Expression.Default;
 import io.cellgate.sql.ast.Literal;
 import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.expression.BoundExpression;
+import io.cellgate.sql.expression.Call;
 import io.cellgate.sql.expression.Constant;
+import io.cellgate.sql.expression.Operator;
 import io.cellgate.sql.program.ColumnAssignment;
 import io.cellgate.sql.program.RowUpdate;
 import io.cellgate.sql.schema.ColumnDefinition;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.SqlType;
+import io.cellgate.sql.type.Values;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -70,7 +73,11 @@ final class AssignmentBinder {
       case CURRENT_TIMESTAMP -> bindCurrentTimestamp(column);
       case NONE, DROPPED -> {
         if (!definition.hasDefault()) {
-          throw definition.createNoDefaultError();
+          yield Call.of(
+              Operator.MISSING_VALUE,
+              definition.type(),
+              Constant.of(definition.name()),
+              Constant.of(Values.fromBoolean(definition.nullable())));
         }
         yield definition.nullable() || definition.autoIncrement()
             ? new Constant(null, SqlType.NULL)

@@ -5,9 +5,11 @@ import io.cellgate.sql.program.ColumnAssignment;
 import io.cellgate.sql.program.InsertProgram;
 import io.cellgate.sql.program.Projection;
 import io.cellgate.sql.program.SelectProgram;
+import io.cellgate.sql.program.SortKey;
 import io.cellgate.sql.program.TableScan;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a {@link Plan} does. */
@@ -37,7 +39,18 @@ public sealed interface Operation {
       Projection projection,
       @Nullable BoundExpression limit,
       @Nullable BoundExpression offset)
-      implements Operation {}
+      implements Operation {
+    /** Returns the size of the expressions that the router evaluates for each group. */
+    public long countRouterNodes() {
+      return Stream.of(
+              Stream.ofNullable(having),
+              projection.outputs().stream(),
+              projection.sortKeys().stream().map(SortKey::expression))
+          .flatMap(expressions -> expressions)
+          .mapToLong(expression -> Expressions.findAll(expression, BoundExpression.class).size())
+          .sum();
+    }
+  }
 
   /**
    * INSERT or REPLACE. Each of {@code rows} assigns, in order, every column that is given or has a

@@ -247,13 +247,14 @@ final class SelectList {
 
   /** Returns null unless {@code node} is a position in the select list. */
   private @Nullable BoundExpression findOutputAt(Expression node, String clause) {
-    if (!(node instanceof Literal literal) || literal.kind() != Literal.Kind.INTEGER) {
+    if (!(node instanceof Literal literal)
+        || (literal.kind() != Literal.Kind.INTEGER && literal.kind() != Literal.Kind.UNSIGNED)) {
       return null;
     }
     long position = literal.getLong();
     if (position < 1 || position > outputs.size()) {
       throw SqlError.UNKNOWN_COLUMN.toException(
-          "Unknown column '%d' in '%s'".formatted(position, clause));
+          "Unknown column '%s' in '%s'".formatted(Long.toUnsignedString(position), clause));
     }
     return countRepetition(outputs.get((int) position - 1));
   }

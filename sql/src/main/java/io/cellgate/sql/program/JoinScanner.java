@@ -11,6 +11,7 @@ import io.cellgate.core.shard.Locking;
 import io.cellgate.core.shard.ShardView;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.ConstantFolding;
+import io.cellgate.sql.type.ValueBudget;
 import io.cellgate.sql.type.Values;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -240,14 +241,18 @@ final class JoinScanner {
   }
 
   private BoundExpression getEvaluationForm(BoundExpression condition) {
-    if (++evaluationCount <= EVALUATIONS_BEFORE_FOLDING) {
+    if (++evaluationCount <= EVALUATIONS_BEFORE_FOLDING
+        && !ConstantFolding.hasLongList(condition)) {
       return condition;
     }
     if (foldedConditions == null) {
       foldedConditions = new IdentityHashMap<>();
     }
+    // With the page's own budget, folding a long list would end every page after one row.
     return foldedConditions.computeIfAbsent(
-        condition, _ -> ConstantFolding.fold(condition, arguments.parameters()));
+        condition,
+        _ ->
+            ValueBudget.callLimited(() -> ConstantFolding.fold(condition, arguments.parameters())));
   }
 
   /** Returns false, and charges nothing, if the budget is exhausted. */

@@ -2,7 +2,6 @@ package io.cellgate.sql.schema;
 
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
-import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.Warnings;
 import io.cellgate.sql.type.Assignment;
@@ -51,8 +50,10 @@ public record ColumnDefinition(
     };
   }
 
-  public DatabaseException createNoDefaultError() {
-    return SqlError.NO_DEFAULT.toException("Field '" + name + "' doesn't have a default value");
+  /** Raises error 1364, or under IGNORE warns and returns what this column stores instead. */
+  public @Nullable Object substituteMissingValue() {
+    Warnings.raiseWarning(SqlError.NO_DEFAULT, "Field '" + name + "' doesn't have a default value");
+    return nullable ? null : Assignment.getImplicitDefault(type, name);
   }
 
   public void writeTo(ByteWriter writer) {

@@ -29,6 +29,7 @@ public enum Collation {
 
   private static final int MAX_ONE_BYTE_WEIGHT = 0x7F;
   private static final int MAX_TWO_BYTE_WEIGHT = 0x3FFF;
+  private static final int SEARCH_STEPS = 8;
   private static final int PADDING_THEN_LOWER = 1;
   private static final int PADDING_TO_END = 2;
   private static final int PADDING_THEN_HIGHER = 3;
@@ -132,9 +133,25 @@ public enum Collation {
   /** Returns whether two characters are equal, as LIKE compares them. */
   public boolean areCharactersEqual(int leftCodePoint, int rightCodePoint) {
     WeightTable table = getTable();
+    // UCA 4.0.0 gives all supplementary characters one weight, which LIKE does not use.
+    boolean comparesCodePoints =
+        getSuperset() == UNICODE_CI
+            && Math.max(leftCodePoint, rightCodePoint) > Character.MAX_VALUE;
     return leftCodePoint == rightCodePoint
         || (table != null
+            && !comparesCodePoints
             && Arrays.equals(table.getWeights(leftCodePoint), table.getWeights(rightCodePoint)));
+  }
+
+  /** Returns an array that the caller must not modify; it is empty for an ignorable character. */
+  public int[] getWeights(int codePoint) {
+    WeightTable table = getTable();
+    return table == null ? new int[] {codePoint} : table.getWeights(codePoint);
+  }
+
+  /** Returns the {@link ValueBudget} steps of looking up the weights of {@code codePoint}. */
+  public int getLookupSteps(int codePoint) {
+    return codePoint < WeightTable.DIRECT_LOOKUP_SIZE || isCaseSensitive() ? 1 : SEARCH_STEPS;
   }
 
   /** Appends a prefix-free key whose unsigned byte order is the order of this collation. */

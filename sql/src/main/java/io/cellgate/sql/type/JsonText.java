@@ -4,53 +4,104 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParseException;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.cellgate.core.codec.FloatingPointText;
 import io.cellgate.sql.SqlError;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.stream.Collectors;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** JSON values are strings in MySQL's normal form: sorted unique keys and fixed spacing. */
 public final class JsonText {
   private static final int MAX_DEPTH = 100;
 
-  private static final ObjectMapper MAPPER =
-      JsonMapper.builder(
-              JsonFactory.builder()
-                  .disable(JsonWriteFeature.WRITE_HEX_UPPER_CASE)
-                  .streamReadConstraints(
-                      StreamReadConstraints.builder().maxNestingDepth(MAX_DEPTH).build())
-                  .build())
-          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-          .build();
+  /** A tree takes up to 70 bytes for each token, and a token can be one character. */
+  private static final int MAX_TREE_TOKENS = 2_000_000;
 
+  /** The members of the objects that are open at once are in memory, to be sorted. */
+  private static final int MAX_OPEN_MEMBERS = 1_000_000;
+
+  private static final int STEPS_PER_TREE_TOKEN = 4;
+  private static final ObjectMapper STREAM_MAPPER = createMapper(Long.MAX_VALUE);
+  private static final ObjectMapper TREE_MAPPER = createMapper(MAX_TREE_TOKENS);
   private static final Comparator<byte[]> KEY_ORDER =
       Comparator.<byte[]>comparingInt(key -> key.length).thenComparing(Arrays::compareUnsigned);
 
+  /** Reads the value that starts at the parser's current token. */
+  @FunctionalInterface
+  private interface ValueReader<T> {
+    T readValue(JsonParser parser) throws IOException;
+  }
+
   private JsonText() {}
 
+  /** Returns the normal form of one document without building its tree, or throws error 3140. */
   public static String normalize(String text) {
-    String normalized = format(parse(text));
-    if (!UTF_8.newEncoder().canEncode(normalized)) {
-      throw SqlError.INVALID_JSON.toException(
-          "Invalid JSON text: an escape is half of a surrogate pair");
-    }
-    return normalized;
+    ValueBudget.chargeReads(text, 1);
+    return readDocument(STREAM_MAPPER, text, JsonText::formatValue);
   }
 
   /** Parses one document, or throws error 3140. */
   public static JsonNode parse(String text) {
-    try {
-      return requireNonNull(MAPPER.readValue(text, JsonNode.class));
-    } catch (JsonProcessingException | NumberFormatException exception) {
+    return readDocument(
+        TREE_MAPPER,
+        text,
+        parser -> {
+          try {
+            return requireNonNull(TREE_MAPPER.readValue(parser, JsonNode.class));
+          } finally {
+            checkLimit(
+                parser.currentTokenCount(), MAX_TREE_TOKENS, "tokens in a function or comparison");
+            ValueBudget.chargeSteps(STEPS_PER_TREE_TOKEN * parser.currentTokenCount());
+          }
+        });
+  }
+
+  public static String format(JsonNode node) {
+    try (JsonParser parser = node.traverse()) {
+      parser.nextToken();
+      return formatValue(parser);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private static ObjectMapper createMapper(long maxTokenCount) {
+    return JsonMapper.builder(
+            JsonFactory.builder()
+                .disable(JsonWriteFeature.WRITE_HEX_UPPER_CASE)
+                .streamReadConstraints(
+                    StreamReadConstraints.builder()
+                        .maxNestingDepth(MAX_DEPTH)
+                        .maxTokenCount(maxTokenCount)
+                        .build())
+                .build())
+        .build();
+  }
+
+  private static <T> T readDocument(ObjectMapper mapper, String text, ValueReader<T> reader) {
+    try (JsonParser parser = mapper.createParser(text)) {
+      if (parser.nextToken() == null) {
+        throw new JsonParseException(parser, "the document is empty");
+      }
+      T value = reader.readValue(parser);
+      if (parser.nextToken() != null) {
+        throw new JsonParseException(parser, "another value follows the document");
+      }
+      return value;
+    } catch (IOException | NumberFormatException exception) {
       String cause =
           exception instanceof JsonProcessingException syntax
               ? syntax.getOriginalMessage()
@@ -59,26 +110,56 @@ public final class JsonText {
     }
   }
 
-  public static String format(JsonNode node) {
-    if (node.isArray()) {
-      return node.valueStream().map(JsonText::format).collect(Collectors.joining(", ", "[", "]"));
+  private static void checkLimit(long count, int maxCount, String unit) {
+    if (count > maxCount) {
+      throw SqlError.QUERY_MEMORY_EXCEEDED.toException(
+          "A JSON document can have at most %d %s".formatted(maxCount, unit));
     }
-    if (node.isObject()) {
-      return node.propertyStream()
-          .sorted(Comparator.comparing(member -> member.getKey().getBytes(UTF_8), KEY_ORDER))
-          .map(member -> quoteString(member.getKey()) + ": " + format(member.getValue()))
-          .collect(Collectors.joining(", ", "{", "}"));
+  }
+
+  private static String formatValue(JsonParser parser) throws IOException {
+    return appendValue(new StringBuilder(), parser, 0).toString();
+  }
+
+  /** {@code openMemberCount} is that of the objects around the value. */
+  private static StringBuilder appendValue(
+      StringBuilder output, JsonParser parser, int openMemberCount) throws IOException {
+    return switch (parser.currentToken()) {
+      case START_ARRAY -> {
+        output.append('[');
+        for (String separator = ""; parser.nextToken() != JsonToken.END_ARRAY; separator = ", ") {
+          appendValue(output.append(separator), parser, openMemberCount);
+        }
+        yield output.append(']');
+      }
+      case START_OBJECT -> appendObject(output, parser, openMemberCount);
+      case VALUE_STRING -> output.append(quoteString(parser.getText()));
+      case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT ->
+          output.append(
+              isDouble(parser) ? formatDouble(parser.getDoubleValue()) : parser.getNumberValue());
+      default -> output.append(parser.getText());
+    };
+  }
+
+  private static StringBuilder appendObject(
+      StringBuilder output, JsonParser parser, int openMemberCount) throws IOException {
+    Map<byte[], String> members = new TreeMap<>(KEY_ORDER);
+    while (parser.nextToken() != JsonToken.END_OBJECT) {
+      String key = parser.currentName();
+      int memberCount = openMemberCount + members.size() + 1;
+      checkLimit(memberCount, MAX_OPEN_MEMBERS, "members in an object and the objects around it");
+      parser.nextToken();
+      StringBuilder member = new StringBuilder(quoteString(key)).append(": ");
+      members.put(key.getBytes(UTF_8), appendValue(member, parser, memberCount).toString());
     }
-    if (node.isTextual()) {
-      return quoteString(node.textValue());
-    }
-    return isDouble(node) ? formatDouble(node.doubleValue()) : node.toString();
+    return output.append('{').append(String.join(", ", members.values())).append('}');
   }
 
   /** MySQL keeps the integers that fit 64 bits, and every other number as a DOUBLE. */
-  private static boolean isDouble(JsonNode node) {
-    return node.isFloatingPointNumber()
-        || (node.isBigInteger() && !Numbers.isAboveSignedRange(node.decimalValue()));
+  private static boolean isDouble(JsonParser parser) throws IOException {
+    return parser.currentToken() == JsonToken.VALUE_NUMBER_FLOAT
+        || (parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER
+            && !Numbers.isAboveSignedRange(new BigDecimal(parser.getBigIntegerValue())));
   }
 
   private static String formatDouble(double value) {
@@ -90,11 +171,12 @@ public final class JsonText {
     return text.contains(".") || text.contains("e") ? text : text + ".0";
   }
 
-  private static String quoteString(String text) {
-    try {
-      return MAPPER.writeValueAsString(text);
-    } catch (JsonProcessingException exception) {
-      throw new UncheckedIOException(exception);
+  private static String quoteString(String text) throws JsonProcessingException {
+    if (text.codePoints()
+        .anyMatch(codePoint -> Character.getType(codePoint) == Character.SURROGATE)) {
+      throw SqlError.INVALID_JSON.toException(
+          "Invalid JSON text: an escape is half of a surrogate pair");
     }
+    return STREAM_MAPPER.writeValueAsString(text);
   }
 }

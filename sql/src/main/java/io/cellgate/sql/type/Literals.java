@@ -17,7 +17,7 @@ public final class Literals {
 
   public static @Nullable Object toValue(Literal literal) {
     return switch (literal.kind()) {
-      case NULL, INTEGER, DOUBLE, BINARY -> literal.value();
+      case NULL, INTEGER, BOOLEAN, DOUBLE, BINARY -> literal.value();
       case DECIMAL -> checkPrecision(Numbers.toDecimal(requireNonNull(literal.value())));
       case UNSIGNED -> Numbers.fromUnsignedBits(literal.getLong());
       case STRING -> decodeString(literal.getBytes());

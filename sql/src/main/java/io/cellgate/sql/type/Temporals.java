@@ -26,11 +26,11 @@ public final class Temporals {
   private static final Pattern DELIMITED_DATETIME =
       Pattern.compile(
           "(\\d{4}|\\d{2})\\p{Punct}(\\d{1,2})\\p{Punct}(\\d{1,2})"
-              + "(?:(?:T| +)(\\d{1,2})(?:\\p{Punct}(\\d{1,2})(?:\\p{Punct}(\\d{1,2})(?:\\.(\\d*))?)?)?"
-              + "(Z|[+-]\\d\\d:\\d\\d)?)?");
+              + "(?:(?:T| +)(\\d{1,2})(?:\\p{Punct}(\\d{1,2})(?:\\p{Punct}(\\d{1,2})(?:\\.(\\d*))?"
+              + "((?!-00:00)[+-](?:(?:0\\d|1[0-3]):[0-5]\\d|14:00))?)?)?)?");
   private static final Pattern COMPACT_DATETIME =
       Pattern.compile(
-          "(\\d{2}|\\d{4})(\\d\\d)(\\d\\d)(?:T?(\\d\\d)(\\d\\d)(\\d\\d)(?:\\.(\\d*))?(Z)?)?");
+          "(\\d{2}|\\d{4})(\\d\\d)(\\d\\d)(?:T?(\\d\\d)(\\d\\d)(\\d\\d)(?:\\.(\\d*))?)?");
   private static final Pattern DATE_WITHOUT_TIME =
       Pattern.compile("\\s*(\\d+\\D\\d+\\D\\d+|\\d{1,8})\\s*");
   private static final Pattern DELIMITED_TIME =
@@ -214,7 +214,7 @@ public final class Temporals {
       year = FIRST_TWO_DIGIT_YEAR + Math.floorMod(year - FIRST_TWO_DIGIT_YEAR, 100);
     }
     try {
-      String offset = matcher.group(8);
+      String offset = matcher.pattern().equals(DELIMITED_DATETIME) ? matcher.group(8) : null;
       LocalDateTime dateTime =
           LocalDate.of(year, parseGroup(matcher, 2), parseGroup(matcher, 3))
               .atTime(parseGroup(matcher, 4), parseGroup(matcher, 5), parseGroup(matcher, 6))

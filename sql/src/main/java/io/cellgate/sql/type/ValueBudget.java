@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * Counts the bytes of the strings that one uninterrupted piece of work copies, computes or encodes.
  * A short statement can multiply a large value in many ways, so the count is kept where values are
  * produced, and is scoped to the thread instead of being passed through every expression.
+ *
+ * <p>It also counts the steps, of about 10 ns each, that grow with the length of a value or list.
  */
 public final class ValueBudget {
   /** Enough to update the largest row, and below the size of the largest message. */
@@ -21,9 +23,19 @@ public final class ValueBudget {
   /** The limits on the size of a statement already bound the sum of smaller values. */
   private static final int MIN_COUNTED_BYTES = 64;
 
+  /** Bounds the time for which one row can hold an event loop. */
+  private static final long MAX_STEPS = 1 << 26;
+
+  /** A scan ends its page after this many steps, and the router lets other connections run. */
+  public static final long PAGE_STEPS = 1 << 21;
+
+  /** The planner already shortens pages by the size of their expressions. */
+  private static final int MIN_COUNTED_STEPS = 64;
+
   private static final ScopedValue<ValueBudget> CURRENT = ScopedValue.newInstance();
 
   private long usedBytes;
+  private long stepCount;
 
   private ValueBudget() {}
 
@@ -64,9 +76,36 @@ public final class ValueBudget {
     }
   }
 
+  /** Charges {@code readCount} passes over {@code value}, such as those of comparisons. */
+  public static void chargeReads(@Nullable Object value, int readCount) {
+    int length =
+        value instanceof String text
+            ? text.length()
+            : value instanceof byte[] bytes ? bytes.length : 0;
+    chargeSteps((1L + length / 2) * readCount);
+  }
+
+  /** Throws error 3170 if the current budget, if there is one, is exceeded. */
+  public static void chargeSteps(long addedCount) {
+    if (addedCount >= MIN_COUNTED_STEPS && CURRENT.isBound()) {
+      ValueBudget budget = CURRENT.get();
+      budget.stepCount += addedCount;
+      if (budget.stepCount > MAX_STEPS) {
+        throw SqlError.QUERY_MEMORY_EXCEEDED.toException(
+            "The statement needs more than %d steps to compare, search or parse the values of one row"
+                .formatted(MAX_STEPS));
+      }
+    }
+  }
+
+  /** Returns the steps that the current budget has counted. */
+  public static long getStepCount() {
+    return CURRENT.get().stepCount;
+  }
+
   /** Returns a test of whether the running program should end its page. */
   public static BooleanSupplier getPageEndTest() {
     ValueBudget budget = CURRENT.orElse(new ValueBudget());
-    return () -> budget.usedBytes >= PAGE_BYTES;
+    return () -> budget.usedBytes >= PAGE_BYTES || budget.stepCount >= PAGE_STEPS;
   }
 }

@@ -13,7 +13,7 @@ import java.util.zip.GZIPInputStream;
  * the last one, by a constant step.
  */
 final class WeightTable {
-  private static final int DIRECT_LOOKUP_SIZE = 0x250;
+  static final int DIRECT_LOOKUP_SIZE = 0x250;
 
   private final int[] firstCodePoints;
   private final int[] steps;
