@@ -38,4 +38,3 @@ them cross-shard, each healthy shard kept between 2,200 and 3,700 outcomes, with
 
 - While a shard is down, its peers keep the commits that it took part in since its last report: at most those of about 25 s, however long the outage is.
 - Outcomes stored in format 1 lack their participants, and wait for a report of every shard. The old watermark command is still replayed as it was.
-- A report lists at most 65,536 transactions in doubt, and ends before the next. Beyond that number, outcomes would accumulate again.

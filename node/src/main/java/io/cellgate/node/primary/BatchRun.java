@@ -26,6 +26,7 @@ final class BatchRun {
   private static final long FIRST_PROBE_DELAY_NANOS = MILLISECONDS.toNanos(30);
   private static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(150);
   private static final int MAX_PROBE_HOPS = 32;
+  private static final String NO_QUORUM_CAUSE = "has no primary with a quorum";
 
   /** After so many lock waits a batch keeps every lock that it got, so that it makes progress. */
   private static final int MAX_WAITS_WITH_RELEASE = 8;
@@ -40,6 +41,7 @@ final class BatchRun {
   private long snapshot;
   private @Nullable LockRequest awaitedLock;
   private int lockWaitCount;
+  private int quorumPollCount;
   private @Nullable SplitPage split;
   private Cancellable wakeup = Cancellable.NONE;
   private Cancellable timer = Cancellable.NONE;
@@ -280,10 +282,12 @@ final class BatchRun {
       term.close(transaction);
     }
     term.getCommits()
-        .whenApplied(
+        .replyWhenApplied(
             transaction.dependencyIndex,
-            () -> call.reply(reply),
-            () -> call.reply(new Reply.Unavailable(false)));
+            call,
+            () -> reply,
+            new Reply.Unavailable(false),
+            () -> createRefusal(ClusterError.NO_PRIMARY, NO_QUORUM_CAUSE));
   }
 
   private void failBatch(DatabaseException error) {
@@ -344,19 +348,24 @@ final class BatchRun {
   }
 
   private void pollForQuorum() {
-    scheduleRetry(ClusterError.NO_PRIMARY, "has no primary with a quorum");
+    if (++quorumPollCount * POLL_INTERVAL_NANOS > PendingReplies.QUORUM_TIMEOUT_NANOS) {
+      term.abort(transaction, createRefusal(ClusterError.NO_PRIMARY, NO_QUORUM_CAUSE));
+    } else {
+      scheduleRetry(ClusterError.NO_PRIMARY, NO_QUORUM_CAUSE);
+    }
   }
 
   private void scheduleRetry(ClusterError timeoutError, String cause) {
     if (getRemainingNanos() > 0) {
       timer = context.loop().schedule(POLL_INTERVAL_NANOS, this::runBatch);
     } else {
-      term.abort(
-          transaction,
-          new Reply.Failed(
-              timeoutError,
-              "Refused: shard " + context.spec().shard() + " " + cause + "; nothing was written"));
+      term.abort(transaction, createRefusal(timeoutError, cause));
     }
+  }
+
+  private Reply createRefusal(ClusterError error, String cause) {
+    return new Reply.Failed(
+        error, "Refused: shard " + context.spec().shard() + " " + cause + "; nothing was written");
   }
 
   private void scheduleRun() {

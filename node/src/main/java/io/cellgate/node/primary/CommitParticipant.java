@@ -31,6 +31,8 @@ import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,6 +70,7 @@ final class CommitParticipant {
   private final PriorityQueue<Continuation> continuations =
       new PriorityQueue<>(
           Comparator.comparingLong(Continuation::index).thenComparingLong(Continuation::sequence));
+  private final PendingReplies pendingReplies;
   private final LongAdder singleShardCommits;
   private final LongAdder prepares;
   private long lastSequence;
@@ -84,6 +87,7 @@ final class CommitParticipant {
     this.context = context;
     this.state = context.state();
     this.locks = locks;
+    this.pendingReplies = new PendingReplies(context.loop());
     this.appendedWatermark = state.getOutcomes().getWatermark();
     this.singleShardCommits = context.counters().getCounter("node_single_shard_commits_total");
     this.prepares = context.counters().getCounter("node_prepares_total");
@@ -306,13 +310,38 @@ final class CommitParticipant {
   }
 
   private void replyWithOutcome(Call call, TransactionId id, int @Nullable [] keyHashes) {
-    whenApplied(
+    Reply unknown = new Reply.Unavailable(true);
+    replyWhenApplied(
         unappliedIndexes.getOrDefault(id, 0L),
+        call,
         () ->
-            call.reply(
-                Objects.requireNonNullElse(state.findOutcome(id), Outcome.EXPIRED)
-                    .withKeyHashes(keyHashes)),
-        () -> call.reply(new Reply.Unavailable(true)));
+            Objects.requireNonNullElse(state.findOutcome(id), Outcome.EXPIRED)
+                .withKeyHashes(keyHashes),
+        unknown,
+        () -> unknown);
+  }
+
+  /**
+   * Answers {@code call} once the entry {@code index} is applied, the term ends, or that is
+   * overdue.
+   */
+  void replyWhenApplied(
+      long index,
+      Call call,
+      Supplier<Reply> createReply,
+      Reply deposedReply,
+      Supplier<Reply> createTimeoutReply) {
+    if (index <= state.getApplied().index()) {
+      call.reply(createReply.get());
+      return;
+    }
+    Consumer<Reply> sendReply = pendingReplies.addCall(call, createTimeoutReply.get());
+    whenApplied(
+        index, () -> sendReply.accept(createReply.get()), () -> sendReply.accept(deposedReply));
+  }
+
+  void failOverdueCalls() {
+    pendingReplies.failOverdueCalls();
   }
 
   /**

@@ -200,6 +200,7 @@ public final class PrimaryTerm {
 
   public void runMaintenance(RecoveryBudget recoveryBudget) {
     recovery.queryOverdueTransactions(recoveryBudget.createShare());
+    commits.failOverdueCalls();
     outcomeCollector.collectOutcomes();
     resolveReports.requestMissingReport();
     abortLargestTransactions(getTransactionBytes() - 2 * context.limits().maxTransactionBytes());

@@ -27,7 +27,6 @@ import java.util.TreeMap;
  */
 final class ResolveReports {
   private static final int MAX_OPEN_LINKS = 8;
-  private static final int MAX_LISTED_IDS = 65_536;
 
   /** Longer reports come only from their own shard, which bounds an answer with many shards. */
   private static final int MAX_RELAYED_IDS = 16;
@@ -100,20 +99,26 @@ final class ResolveReports {
     List.copyOf(openLinks.values()).forEach(NodeLink::close);
   }
 
-  /** Uses applied entries only: an appended RESOLVE can still be lost in a failover. */
   private ResolveReport createOwnReport() {
     long position =
         context.state().getClosedPosition()
             - context.limits().outcomeRetentionNanos() / REPORT_DELAY_DIVISOR;
+    return createReport(context.spec().shard(), context.state(), position);
+  }
+
+  /**
+   * Uses applied entries only: an appended RESOLVE can still be lost in a failover. The list has no
+   * limit, since an id is far smaller than its PREPARE, which is in memory.
+   */
+  static ResolveReport createReport(int shard, ShardState state, long position) {
     Set<TransactionId> inDoubt = new LinkedHashSet<>();
-    for (ShardState.Prepared prepared : context.state().getPrepared()) {
-      if (prepared.intent().getPosition() > position || inDoubt.size() == MAX_LISTED_IDS) {
-        position = Math.min(position, prepared.intent().getPosition() - 1);
+    for (ShardState.Prepared prepared : state.getPrepared()) {
+      if (prepared.intent().getPosition() > position) {
         break;
       }
       inDoubt.add(prepared.command().id());
     }
-    return new ResolveReport(context.spec().shard(), position, inDoubt);
+    return new ResolveReport(shard, position, inDoubt);
   }
 
   private void addReport(ResolveReport report) {

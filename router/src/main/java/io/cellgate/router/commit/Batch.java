@@ -39,6 +39,8 @@ final class Batch {
     NONE,
     /** The batch's only shard commits. */
     COMMIT,
+    /** The batch's only shard releases its locks, since the transaction cannot have writes. */
+    RELEASE,
     /** The batch has no requests, and each shard with locks confirms and releases them. */
     CONFIRM_LOCKS
   }

@@ -42,6 +42,9 @@ public final class PrimaryTransaction implements Transaction {
   /** Whether the first batch was the start of the transaction's last statement. */
   private boolean isAutocommit;
 
+  /** False while the running statement is declared not to write. */
+  private boolean mayStatementWrite = true;
+
   private @Nullable Batch running;
   private @Nullable ReadListener readListener;
 
@@ -59,6 +62,7 @@ public final class PrimaryTransaction implements Transaction {
   @Override
   public void beginStatement(Footprint footprint) {
     snapshot.beginStatement(nextBatch, footprint.locks());
+    mayStatementWrite = footprint.mayWrite();
   }
 
   @Override
@@ -87,7 +91,8 @@ public final class PrimaryTransaction implements Transaction {
             && participants.keySet().stream()
                 .allMatch(shard -> shard == requests.getFirst().shard());
     if (singleShard) {
-      startBatch(requests, Ending.COMMIT, callback);
+      startBatch(
+          requests, mayStatementWrite || hasWrites() ? Ending.COMMIT : Ending.RELEASE, callback);
       return;
     }
     execute(
@@ -144,7 +149,7 @@ public final class PrimaryTransaction implements Transaction {
   public void commit(Callback<Long> callback) {
     if (!active) {
       callback.onFailure(getAbortCause());
-    } else if (participants.values().stream().anyMatch(participant -> participant.hasWrites)) {
+    } else if (hasWrites()) {
       commitWrites(callback);
     } else if (!isAutocommit && !getLockHolders().isEmpty()) {
       // The client has relied on its locks until now. One statement needs them only at its cut.
@@ -156,6 +161,10 @@ public final class PrimaryTransaction implements Transaction {
       close();
       callback.onSuccess(position);
     }
+  }
+
+  private boolean hasWrites() {
+    return participants.values().stream().anyMatch(participant -> participant.hasWrites);
   }
 
   private void commitWrites(Callback<Long> callback) {

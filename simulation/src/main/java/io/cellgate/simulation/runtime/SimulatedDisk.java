@@ -21,6 +21,7 @@ public final class SimulatedDisk {
   private final Map<String, SimulatedFile> durableFiles = new TreeMap<>();
   private final List<DirectoryChange> unsyncedChanges = new ArrayList<>();
   private boolean full;
+  private boolean refusesWrites;
   private boolean corrupted;
   private int failingSyncCount;
   private boolean hasFailedSync;
@@ -43,6 +44,11 @@ public final class SimulatedDisk {
 
   public void setFull(boolean full) {
     this.full = full;
+  }
+
+  /** Unlike {@link #setFull}, this also refuses partial writes and those to allocated space. */
+  public void setRefusesWrites(boolean refusesWrites) {
+    this.refusesWrites = refusesWrites;
   }
 
   /** Makes the next {@code count} syncs of files fail with EIO. */
@@ -177,6 +183,9 @@ public final class SimulatedDisk {
       @Override
       public void write(long offset, byte[] bytes) throws IOException {
         process.beginDiskOperation();
+        if (refusesWrites) {
+          throw new IOException("No space left on device");
+        }
         if (full && offset + bytes.length > getSize()) {
           int writtenLength = process.getRandom().nextInt(bytes.length + 1);
           getFile().write(Math.toIntExact(offset), Arrays.copyOf(bytes, writtenLength));

@@ -40,9 +40,11 @@ final class ListStatementRun extends StatementRun {
 
   @Override
   Footprint getFootprint() {
-    if (accesses.stream()
-        .anyMatch(access -> access.kind().isLocking() || access.kind().isWrite())) {
+    if (accesses.stream().anyMatch(access -> access.kind().isWrite())) {
       return Footprint.LOCK;
+    }
+    if (accesses.stream().anyMatch(access -> access.kind().isLocking())) {
+      return Footprint.LOCKING_READ;
     }
     return accesses.stream().allMatch(access -> access.kind() == Operation.Kind.GET)
         ? Footprint.KEY_READ

@@ -8,7 +8,7 @@ public final class Footprints {
 
   public static Footprint findFootprint(Plan plan) {
     if (plan.getAccess() != Plan.Access.READ) {
-      return Footprint.LOCK;
+      return plan.getAccess() == Plan.Access.LOCK ? Footprint.LOCKING_READ : Footprint.LOCK;
     }
     return switch (plan.operation()) {
       case Operation.PointRead _, Operation.KeyListRead _ -> Footprint.KEY_READ;
