@@ -21,6 +21,7 @@ import io.cellgate.node.service.RequestMemory;
 import io.cellgate.node.service.SliceQueue;
 import io.cellgate.node.state.ShardState;
 import io.cellgate.node.state.StateTransfer;
+import io.cellgate.replication.EntryId;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.replication.RecoveryEpoch;
 import io.cellgate.replication.ReplicatedLog;
@@ -177,8 +178,8 @@ public final class Replica {
   }
 
   /** See {@link ReplicatedLog#acceptDataLoss}. */
-  public void acceptDataLoss() {
-    log.acceptDataLoss();
+  public void acceptDataLoss(EntryId newestLast) {
+    log.acceptDataLoss(newestLast);
   }
 
   /** Ends all work, and runs {@code onStopped} once the engine can be closed. */

@@ -5,8 +5,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 
 /**
- * A log is corrupted, or contradicts its shard's history. It is thrown at start or on the event
- * loop. The process sets the affected data aside, and starts those replicas again empty.
+ * A log is corrupted, or starts after its replica's engine ends. It is thrown at start or on the
+ * event loop. The process sets the affected data aside, and starts those replicas again empty.
  */
 public final class LogCorruptedException extends RuntimeException {
   private final int shard;

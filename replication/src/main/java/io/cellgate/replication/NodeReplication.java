@@ -18,6 +18,7 @@ import java.io.UncheckedIOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 
 /** What all {@link RaftLog}s of a node share: the log, its rollback detection and the clocks. */
 public final class NodeReplication {
@@ -46,6 +47,10 @@ public final class NodeReplication {
   private final Environment environment;
   private final ClosedPositionExchange closedPositions;
   private final Map<Integer, RaftLog> raftLogsByShard = new LinkedHashMap<>();
+  private BiConsumer<ReplicaSpec, HistoryConflictException> conflictHandler =
+      (_, conflict) -> {
+        throw conflict;
+      };
 
   /**
    * Reads the log, on the event loop.
@@ -123,6 +128,12 @@ public final class NodeReplication {
    * empty disk. After a crash it may instead find its old log, and is then unverified.
    */
   public void discardReplica(ReplicaSpec spec) {
+    stopReplica(spec);
+    log.getStore(spec.shard()).discard();
+  }
+
+  /** Stops the log of {@code spec} if it runs, and keeps its entries. It restarts unverified. */
+  public void stopReplica(ReplicaSpec spec) {
     RaftLog raftLog = raftLogsByShard.remove(spec.shard());
     if (raftLog != null) {
       raftLog.stop();
@@ -130,7 +141,20 @@ public final class NodeReplication {
     clockMonitor.checkClocks();
     rollbackRecord.setVerified(spec.shard(), false);
     rollbackRecord.update(environment.loop().nanoTime(), clockMonitor);
-    log.getStore(spec.shard()).discard();
+  }
+
+  /**
+   * Sets what happens once a replica has found a conflict with its primary. {@code handler} must
+   * stop or discard it. The default is to fail the event loop.
+   */
+  public void setConflictHandler(BiConsumer<ReplicaSpec, HistoryConflictException> handler) {
+    conflictHandler = handler;
+  }
+
+  void reportConflict(ReplicaSpec spec, RaftLog raftLog, HistoryConflictException conflict) {
+    if (raftLog.equals(raftLogsByShard.get(spec.shard()))) {
+      conflictHandler.accept(spec, conflict);
+    }
   }
 
   private void onAlarm(ClockAlarm alarm) {

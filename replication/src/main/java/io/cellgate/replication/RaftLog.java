@@ -22,6 +22,7 @@ import io.cellgate.replication.peer.SnapshotSender;
 import io.cellgate.transport.Connection;
 import io.cellgate.transport.Service;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** Runs {@link Consensus} on an event loop, and connects it to the disk and the other replicas. */
@@ -51,6 +52,7 @@ public final class RaftLog implements ReplicatedLog {
   private final PeerLinks links;
   private final LocalReplica replica;
   private final Consensus consensus;
+  private final Consumer<HistoryConflictException> onConflict;
   private boolean stopped;
   private boolean pollRequested;
   private long latestPollTime = Long.MAX_VALUE;
@@ -69,6 +71,7 @@ public final class RaftLog implements ReplicatedLog {
     this.snapshots = snapshots;
     this.rollbackRecord = node.rollbackRecord;
     this.clockMonitor = node.clockMonitor;
+    this.onConflict = conflict -> node.reportConflict(environment.node(), this, conflict);
     this.shard = environment.node().shard();
     store = node.log.getStore(shard);
     log = new EntryLog(store, options, stored);
@@ -271,8 +274,10 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
-  public void acceptDataLoss() {
-    replica.acceptDataLoss();
+  public void acceptDataLoss(EntryId newestLast) {
+    // An alarm withdraws the acceptance, so earlier evidence must be seen first.
+    revertGuard.checkEvidence(loop.nanoTime());
+    replica.acceptDataLoss(newestLast);
   }
 
   @Override
@@ -284,6 +289,7 @@ public final class RaftLog implements ReplicatedLog {
         isVerified(),
         replica.isDraining(),
         getCommitted().index(),
+        log.getLast().term(),
         log.getLast().index(),
         diskProblem.isEmpty() ? consensus.describeProblem() : diskProblem);
   }
@@ -292,8 +298,13 @@ public final class RaftLog implements ReplicatedLog {
     @Override
     public void onMessage(int sender, RaftMessage message) {
       // A paused replica drops the message, as the network may.
-      if (revertGuard.checkEvidence(loop.nanoTime())) {
-        consensus.onMessage(sender, message);
+      if (!stopped && revertGuard.checkEvidence(loop.nanoTime())) {
+        try {
+          consensus.onMessage(sender, message);
+        } catch (HistoryConflictException conflict) {
+          stopped = true;
+          loop.execute(() -> onConflict.accept(conflict));
+        }
       }
       requestPoll();
     }

@@ -64,9 +64,12 @@ public interface ReplicatedLog {
   /**
    * Counts this replica toward quorums although its disk may be old or empty. Acknowledged writes
    * can be lost, so only an explicit operator command calls it, on every reachable replica of the
-   * shard.
+   * shard. A later call replaces an earlier one.
+   *
+   * @param newestLast the term and last index of the newest log among those replicas; this replica
+   *     helps elect no older log
    */
-  void acceptDataLoss();
+  void acceptDataLoss(EntryId newestLast);
 
   ReplicationStatus getStatus();
 

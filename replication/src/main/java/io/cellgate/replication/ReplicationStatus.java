@@ -4,6 +4,7 @@ package io.cellgate.replication;
  * A replica's view of its shard, for operators.
  *
  * @param primaryIndex an index into the shard's replicas, or -1
+ * @param lastTerm the term of the entry {@code lastIndex}
  * @param problem why this replica or its shard cannot make progress; empty if nothing is wrong
  */
 public record ReplicationStatus(
@@ -12,5 +13,6 @@ public record ReplicationStatus(
     boolean verified,
     boolean draining,
     long committedIndex,
+    long lastTerm,
     long lastIndex,
     String problem) {}

@@ -44,6 +44,8 @@ final class RevertGuard {
   }
 
   void onAlarm(ClockAlarm raised, long now) {
+    // A revert can restore an acceptance of data loss whose recovery has already ended.
+    replica.withdrawAcceptance();
     endAlarmIfCaughtUp();
     if (alarm != null && raised.isImpliedByEarlierAlarm()) {
       return;

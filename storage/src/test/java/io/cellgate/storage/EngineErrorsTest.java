@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cellgate.core.shard.KeyValueReader;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -203,11 +204,22 @@ final class EngineErrorsTest {
   }
 
   /** Returns the middle match by name, which for tables is not one that RocksDB preloads. */
-  private static Path findFile(Path parent, String namePart) throws IOException {
-    try (Stream<Path> paths = Files.walk(parent)) {
-      List<Path> matches =
-          paths.filter(path -> path.getFileName().toString().contains(namePart)).sorted().toList();
-      return matches.get(matches.size() / 2);
-    }
+  private static Path findFile(Path parent, String namePart) {
+    List<Path> matches =
+        listTree(parent.toFile())
+            .filter(file -> file.getName().contains(namePart))
+            .map(File::toPath)
+            .sorted()
+            .toList();
+    return matches.get(matches.size() / 2);
+  }
+
+  /** Unlike {@link Files#walk}, tolerates the files that an open RocksDB deletes meanwhile. */
+  private static Stream<File> listTree(File file) {
+    return Stream.concat(
+        Stream.of(file),
+        Stream.ofNullable(file.listFiles())
+            .flatMap(Stream::of)
+            .flatMap(EngineErrorsTest::listTree));
   }
 }

@@ -3,6 +3,7 @@ package io.cellgate.cli.command;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.node.NodeStatus;
+import io.cellgate.replication.EntryId;
 import io.cellgate.server.CommandException;
 import io.cellgate.server.admin.AdminRequest;
 import io.cellgate.server.admin.ClusterAdmin;
@@ -13,7 +14,6 @@ import io.cellgate.server.config.Placement;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +64,13 @@ final class ForceRecoveryCommand extends ClusterSubcommand {
               .toList();
       List<String> errors =
           ClusterAdmin.formatErrors(
-              admin.sendRequest(nodeIds, new AdminRequest.AcceptDataLoss(Set.copyOf(shards))));
+              admin.sendRequest(
+                  nodeIds,
+                  new AdminRequest.AcceptDataLoss(
+                      shards.stream()
+                          .collect(
+                              Collectors.toMap(
+                                  shard -> shard, shard -> findNewestLast(shard, status))))));
       if (!errors.isEmpty()) {
         throw new CommandException("some nodes did not answer:" + Polling.formatProblems(errors));
       }
@@ -108,6 +114,15 @@ final class ForceRecoveryCommand extends ClusterSubcommand {
     return status.getReplicas(shard).stream().filter(replica -> replica.state() != null).toList();
   }
 
+  /** Returns the term and index at which the newest running log ends. */
+  private static EntryId findNewestLast(int shard, ClusterStatus status) {
+    return getRunningReplicas(shard, status).stream()
+        .map(replica -> requireNonNull(replica.state()).replication())
+        .map(log -> new EntryId(log.lastTerm(), log.lastIndex(), 0))
+        .max(EntryId.LOG_ORDER)
+        .orElseThrow();
+  }
+
   private static void requireRunningQuorum(int shard, ClusterStatus status) {
     int runningCount = getRunningReplicas(shard, status).size();
     if (runningCount < Placement.QUORUM_SIZE) {
@@ -119,7 +134,8 @@ final class ForceRecoveryCommand extends ClusterSubcommand {
 
   private static void printReplicas(
       List<Integer> shards, ClusterStatus status, PrintWriter output) {
-    TextTable table = new TextTable("REPLICA", "NODE", "ROLE", "TERM", "LAST INDEX", "NOTE");
+    TextTable table =
+        new TextTable("REPLICA", "NODE", "ROLE", "TERM", "LAST TERM", "LAST INDEX", "NOTE");
     for (int shard : shards) {
       for (ClusterStatus.Replica replica : status.getReplicas(shard)) {
         NodeStatus state = replica.state();
@@ -128,6 +144,7 @@ final class ForceRecoveryCommand extends ClusterSubcommand {
             replica.node(),
             replica.role(),
             state == null ? null : state.replication().term(),
+            state == null ? null : state.replication().lastTerm(),
             state == null ? null : state.replication().lastIndex(),
             replica.problem());
       }
@@ -153,7 +170,7 @@ final class ForceRecoveryCommand extends ClusterSubcommand {
           - the shard's part of cross-shard transactions among those writes, while other shards keep theirs;
           - the promise of position tokens issued for those writes.
         If the stopped nodes can return, start them instead: all five replicas recover by themselves while at most two disks are empty.
-        Otherwise, empty their data directories before they ever start again. That discards their replicas of other shards too.
+        If they return after the recovery, their replicas of these shards discard those writes.
         """);
   }
 }

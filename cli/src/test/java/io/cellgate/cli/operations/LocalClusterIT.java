@@ -9,6 +9,7 @@ import io.cellgate.cli.harness.CommandResult;
 import io.cellgate.cli.harness.TestCluster;
 import io.cellgate.cli.harness.Waiting;
 import io.cellgate.cli.local.PortAllocator;
+import io.cellgate.replication.EntryId;
 import io.cellgate.server.admin.AdminRequest;
 import io.cellgate.server.admin.ClusterAdmin;
 import io.cellgate.server.admin.ClusterStatus;
@@ -24,7 +25,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -215,7 +216,8 @@ class LocalClusterIT {
     ClusterConfig config = cluster.getConfig();
     try (ClusterAdmin admin = new ClusterAdmin(config, config.createCredentials("router-a-0"))) {
       assertThat(
-              admin.sendRequest(List.of("shard-0-a-0"), new AdminRequest.AcceptDataLoss(Set.of(0))))
+              admin.sendRequest(
+                  List.of("shard-0-a-0"), new AdminRequest.AcceptDataLoss(Map.of(0, EntryId.NONE))))
           .containsValue("only the operator may change a process");
     }
   }

@@ -16,14 +16,25 @@ public final class DiskErrors {
       Pattern.compile(
           "Input/output error|I/O error|Bad message|Structure needs cleaning|No data available");
 
+  private static final Pattern DISK_FULL = Pattern.compile("No space left on device");
+
   private DiskErrors() {}
 
   /** Returns whether {@code error} or a cause reports that the device cannot read or write data. */
   public static boolean isMediaError(@Nullable Throwable error) {
+    return hasCauseMatching(error, MEDIA_ERROR);
+  }
+
+  /** Returns whether {@code error} or a cause is ENOSPC. */
+  public static boolean isDiskFull(Throwable error) {
+    return hasCauseMatching(error, DISK_FULL);
+  }
+
+  private static boolean hasCauseMatching(@Nullable Throwable error, Pattern errnoText) {
     if (error == null) {
       return false;
     }
-    return (error instanceof IOException && MEDIA_ERROR.matcher(error.toString()).find())
-        || isMediaError(error.getCause());
+    return (error instanceof IOException && errnoText.matcher(error.toString()).find())
+        || hasCauseMatching(error.getCause(), errnoText);
   }
 }

@@ -3,6 +3,7 @@ package io.cellgate.node.state;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.cellgate.core.error.DiskErrors;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.node.service.ReplicaScope;
@@ -58,12 +59,27 @@ public final class StateTransfer implements SnapshotStore {
     return new ImageSink(engine.startImport());
   }
 
-  private static boolean tryWriteFiles(Runnable write) {
+  /** An error of the import says nothing about the state that the replica has. */
+  private static boolean tryAdd(Engine.Import replacement, byte[] chunk) {
     try {
-      write.run();
+      replacement.add(StateChunk.decodeWrites(chunk));
+      return true;
+    } catch (UncheckedIOException | EngineCorruptedException e) {
+      LOGGER.warn("Cannot write the state that the primary sent", e);
+      return false;
+    }
+  }
+
+  /** Returns false on a full disk. After any other error, RocksDB would fail every retry. */
+  private static boolean tryPersist(Engine.Import replacement) {
+    try {
+      replacement.persist();
       return true;
     } catch (UncheckedIOException e) {
-      LOGGER.warn("Cannot write the state that the primary sent", e);
+      if (!DiskErrors.isDiskFull(e)) {
+        throw e;
+      }
+      LOGGER.warn("Cannot persist the state that the primary sent", e);
       return false;
     }
   }
@@ -160,7 +176,7 @@ public final class StateTransfer implements SnapshotStore {
 
     @Override
     public void writeChunk(byte[] chunk, Consumer<Boolean> onResult) {
-      runStep(() -> tryWriteFiles(() -> replacement.add(StateChunk.decodeWrites(chunk))), onResult);
+      runStep(() -> tryAdd(replacement, chunk), onResult);
     }
 
     @Override
@@ -172,7 +188,7 @@ public final class StateTransfer implements SnapshotStore {
         return;
       }
       runStep(
-          () -> tryWriteFiles(replacement::persist),
+          () -> tryPersist(replacement),
           persisted -> {
             if (!persisted) {
               // The switch may already be durable, so the only safe way on is to complete it.

@@ -1,19 +1,28 @@
 package io.cellgate.node.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.node.service.NodeBudgets;
 import io.cellgate.node.service.ReplicaScope;
 import io.cellgate.replication.LogEntry;
+import io.cellgate.replication.SnapshotStore;
+import io.cellgate.storage.Engine;
+import io.cellgate.storage.EngineCorruptedException;
 import io.cellgate.storage.Eviction;
 import io.cellgate.storage.MemoryEngine;
 import io.cellgate.storage.RowCache;
 import io.cellgate.storage.VersionStore;
 import io.cellgate.storage.Write;
 import io.cellgate.transport.protocol.TransactionId;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
@@ -21,6 +30,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 
 class StateTransferTest {
@@ -52,6 +62,47 @@ class StateTransferTest {
 
     assertThat(installed).isTrue();
     assertThat(engine.get(KEY)).isNull();
+  }
+
+  /** Returns a sink on an engine whose imports fail every operation with {@code error}. */
+  private SnapshotStore.Sink openFailingSink(RuntimeException error) {
+    Engine.Import failing =
+        createProxy(
+            Engine.Import.class,
+            (_, _, _) -> {
+              throw error;
+            });
+    ReplicaScope scope =
+        new ReplicaScope(new QueueLoop(), NodeBudgets.create(0, 0), Assertions::fail);
+    return new StateTransfer(
+            scope, createProxy(Engine.class, (_, _, _) -> failing), state, () -> {})
+        .openSink();
+  }
+
+  private static <T> T createProxy(Class<T> type, InvocationHandler handler) {
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
+  }
+
+  @Test
+  void corruptedImportFailsTheTransferAndKeepsTheReplica() {
+    List<Boolean> results = new ArrayList<>();
+    openFailingSink(new EngineCorruptedException("Input/output error", null))
+        .writeChunk(new byte[0], results::add);
+    runTasks();
+    assertThat(results).containsExactly(false);
+  }
+
+  @Test
+  void installationIsRetriedOnlyOnAFullDisk() {
+    openFailingSink(new UncheckedIOException(new IOException("No space left on device")))
+        .install(Assertions::fail);
+    runTasks();
+    assertThat(tasks).isNotEmpty();
+
+    SnapshotStore.Sink sink =
+        openFailingSink(new UncheckedIOException(new IOException("Too many open files")));
+    assertThatThrownBy(() -> sink.install(Assertions::fail))
+        .hasRootCauseMessage("Too many open files");
   }
 
   private void runTasks() {

@@ -1,15 +1,14 @@
 package io.cellgate.replication.consensus;
 
+import static io.cellgate.replication.EntryId.LOG_ORDER;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.cellgate.replication.EntryId;
 import io.cellgate.replication.RecoveryEpoch;
 import io.cellgate.replication.ReplicatedLog;
 import io.cellgate.replication.consensus.RaftMessage.VoteKind;
 import io.cellgate.replication.consensus.RaftMessage.VoteRequest;
 import io.cellgate.replication.consensus.RaftMessage.VoteResponse;
 import io.cellgate.replication.log.EntryLog;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -26,9 +25,6 @@ final class Election {
   private static final long RETRY_STAGGER_NANOS = MILLISECONDS.toNanos(40);
   private static final long JITTER_NANOS = MILLISECONDS.toNanos(40);
   private static final long DEFERRAL_NANOS = MILLISECONDS.toNanos(300);
-
-  private static final Comparator<EntryId> LOG_ORDER =
-      Comparator.comparingLong(EntryId::term).thenComparingLong(EntryId::index);
 
   private final LocalReplica replica;
   private final EntryLog log;
@@ -136,11 +132,17 @@ final class Election {
 
   private VoteResponse createResponse(VoteRequest request, boolean granted) {
     return new VoteResponse(
-        log.getTerm(), request, granted, getRecoveryState(request.kind()), replica.incarnation);
+        log.getTerm(), request, granted, getRecoveryState(request), replica.incarnation);
   }
 
-  private RecoveryState getRecoveryState(VoteKind kind) {
-    return kind == VoteKind.PRE_VOTE ? replica.getPreVoteState() : replica.getRecoveryState();
+  /** Returns how this replica's vote counts for {@code request}, which may be its own. */
+  private RecoveryState getRecoveryState(VoteRequest request) {
+    if (!replica.acceptsLossFor(request.last())) {
+      return replica.getDiskState();
+    }
+    return request.kind() == VoteKind.PRE_VOTE
+        ? replica.getPreVoteState()
+        : replica.getRecoveryState();
   }
 
   void onPreVoteRequest(int candidate, VoteRequest request, long now) {
@@ -256,7 +258,7 @@ final class Election {
     Quorum grants = new Quorum(replica.getReplicaCount());
     for (int voter = 0; voter < replica.getReplicaCount(); voter++) {
       if (voter == replica.index) {
-        grants.set(voter, getRecoveryState(kind), 0);
+        grants.set(voter, getRecoveryState(request), 0);
       } else {
         replica.host.send(voter, request);
       }
@@ -279,6 +281,6 @@ final class Election {
       boolean reachable = index == replica.index || replica.host.isConnected(index);
       description.add(replica.replicaIds.get(index) + " " + (reachable ? state : "is unreachable"));
     }
-    return description.toString();
+    return description + replica.describeRequiredLog();
   }
 }

@@ -4,8 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cellgate.replication.ClosedPosition;
 import io.cellgate.replication.EntryId;
-import io.cellgate.replication.LogCorruptedException;
+import io.cellgate.replication.HistoryConflictException;
 import io.cellgate.replication.LogEntry;
+import io.cellgate.replication.RecoveryEpoch;
 import io.cellgate.replication.consensus.RaftMessage.Acknowledgement;
 import io.cellgate.replication.consensus.RaftMessage.Append;
 import io.cellgate.replication.consensus.RaftMessage.ProgressRequest;
@@ -79,7 +80,7 @@ final class Follower {
   /**
    * Returns whether the log has this entry of the primary's log.
    *
-   * @throws LogCorruptedException if the primary lacks a committed entry, as after accepted loss
+   * @throws HistoryConflictException if the primary lacks a committed entry, as after accepted loss
    */
   private boolean hasEntry(long term, long index) {
     EntryId committed = replica.getCommitted();
@@ -87,10 +88,10 @@ final class Follower {
     if (index <= committed.index()
         ? !contained || term > committed.term()
         : term < committed.term()) {
-      throw new LogCorruptedException(
-          log.getShard(),
+      throw new HistoryConflictException(
           "the primary's entry %d of term %d contradicts this replica's committed %s"
-              .formatted(index, term, committed));
+              .formatted(index, term, committed),
+          RecoveryEpoch.fromTerm(log.getTerm()) > RecoveryEpoch.fromTerm(committed.term()));
     }
     return contained;
   }

@@ -44,6 +44,9 @@ public final class LocalReplica {
   /** The recovery epoch in which an operator accepted data loss, or -1. */
   private long lossEpoch = -1;
 
+  /** The last entry of the newest log that the operator saw. Its loss was not accepted. */
+  private EntryId requiredLast = EntryId.NONE;
+
   private EntryId committed = EntryId.NONE;
   private ClosedPosition closed = ClosedPosition.NONE;
   private long announcedIndex;
@@ -88,6 +91,24 @@ public final class LocalReplica {
     return lossEpoch >= 0 ? RecoveryState.LOSS_ACCEPTED : recoveryState;
   }
 
+  /** Returns how this replica counts without an acceptance of data loss. */
+  RecoveryState getDiskState() {
+    return recoveryState;
+  }
+
+  /** Returns whether an operator has accepted continuing from a log that ends at {@code last}. */
+  boolean acceptsLossFor(EntryId last) {
+    return lossEpoch >= 0 && EntryId.LOG_ORDER.compare(last, requiredLast) >= 0;
+  }
+
+  /** Returns a suffix for the status if the recovery waits for a newer log than this replica's. */
+  String describeRequiredLog() {
+    return lossEpoch < 0 || acceptsLossFor(log.getLast())
+        ? ""
+        : "; the forced recovery needs a log that reaches index %d of term %d"
+            .formatted(requiredLast.index(), requiredLast.term());
+  }
+
   public boolean isVerified() {
     return recoveryState == RecoveryState.VERIFIED;
   }
@@ -119,10 +140,16 @@ public final class LocalReplica {
     return host.nanoTime();
   }
 
-  public void acceptDataLoss() {
+  /** See {@link ReplicatedLog#acceptDataLoss}. */
+  public void acceptDataLoss(EntryId newestLast) {
     if (!isVerified()) {
-      lossEpoch = RecoveryEpoch.fromTerm(log.getTerm());
+      lossEpoch = RecoveryEpoch.fromTerm(Math.max(log.getTerm(), newestLast.term()));
+      requiredLast = newestLast;
     }
+  }
+
+  public void withdrawAcceptance() {
+    lossEpoch = -1;
   }
 
   public boolean isDraining() {

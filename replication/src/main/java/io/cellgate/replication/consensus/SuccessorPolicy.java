@@ -73,7 +73,8 @@ final class SuccessorPolicy {
     boolean requested = now < requestDeadline && !steppingDown;
     for (FollowerProgress follower : followers) {
       if (follower.isCaughtUp(requiredIndex, now)
-          && (requested ? follower.index == requestedReplica : follower.isEligible())) {
+          && follower.isEligible()
+          && (!requested || follower.index == requestedReplica)) {
         boolean failback = follower.index < replica.index && now >= failbackTimes[follower.index];
         return (requested || leaving || failback) && follower.hasSentAllEntries()
             ? follower.index

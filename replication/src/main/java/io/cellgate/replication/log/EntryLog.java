@@ -61,6 +61,11 @@ public final class EntryLog {
           "the stored data ends at index %d, but the log starts after index %d"
               .formatted(stored.index(), base.index()));
     }
+    if (contains(stored.term(), stored.index()) && !getId(stored.index()).equals(stored)) {
+      throw new IllegalStateException(
+          "the engine of shard %d belongs to another log: it ends at %s, but this log has %s"
+              .formatted(store.shard, stored, getId(stored.index())));
+    }
     skipTo(stored);
   }
 

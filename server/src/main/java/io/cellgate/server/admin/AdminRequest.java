@@ -2,8 +2,9 @@ package io.cellgate.server.admin;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.cellgate.replication.EntryId;
 import io.cellgate.server.config.Faults;
-import java.util.Set;
+import java.util.Map;
 
 /**
  * A JSON message on {@code Service.ADMIN}. Each is answered in order by an {@link AdminReply}. Any
@@ -30,6 +31,6 @@ public sealed interface AdminRequest {
 
   record TransferPrimary(int shard, int replicaIndex) implements AdminRequest {}
 
-  /** Applies to those of {@code shards} that the node hosts. */
-  record AcceptDataLoss(Set<Integer> shards) implements AdminRequest {}
+  /** Applies to those shards that the node hosts. Each has the end of its newest listed log. */
+  record AcceptDataLoss(Map<Integer, EntryId> newestLastByShard) implements AdminRequest {}
 }

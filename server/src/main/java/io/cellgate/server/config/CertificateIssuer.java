@@ -63,7 +63,7 @@ public final class CertificateIssuer {
    */
   public List<String> issueCertificates(Duration validity, boolean renew) {
     try {
-      boolean newAuthority = !Files.exists(secrets.getCertificateFile(Secrets.AUTHORITY_NAME));
+      boolean newAuthority = Files.notExists(secrets.getCertificateFile(Secrets.AUTHORITY_NAME));
       if (newAuthority) {
         createAuthority();
       }

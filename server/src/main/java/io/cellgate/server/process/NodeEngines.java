@@ -105,6 +105,15 @@ final class NodeEngines implements AutoCloseable {
     engines.put(spec, RocksEngine.open(directory, resources));
   }
 
+  /** While this file exists, the replica {@code spec} does not start. */
+  Path getConflictMarker(ReplicaSpec spec) {
+    return getDirectory(stateDirectory, spec).resolve("CONFLICT");
+  }
+
+  boolean hasConflictMarker(ReplicaSpec spec) {
+    return !Files.notExists(getConflictMarker(spec));
+  }
+
   Engine getEngine(ReplicaSpec spec) {
     return requireNonNull(engines.get(spec), spec.id());
   }

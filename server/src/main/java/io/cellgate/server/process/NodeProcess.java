@@ -8,6 +8,7 @@ import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.core.topology.Topology;
 import io.cellgate.node.Node;
 import io.cellgate.node.NodeLimits;
+import io.cellgate.replication.HistoryConflictException;
 import io.cellgate.replication.LogCorruptedException;
 import io.cellgate.replication.NodeReplication;
 import io.cellgate.replication.ReplicationOptions;
@@ -124,7 +125,9 @@ public final class NodeProcess {
     if (error instanceof LogCorruptedException corruption) {
       return corruption.getShard() < 0 || specs.size() == 1;
     }
-    return error instanceof EngineCorruptedException && specs.size() == 1;
+    return specs.size() == 1
+        && (error instanceof EngineCorruptedException
+            || (error instanceof HistoryConflictException conflict && conflict.isLossAccepted()));
   }
 
   private Throwable serveUntilCorrupted(

@@ -1,6 +1,7 @@
 package io.cellgate.server.process;
 
 import io.cellgate.node.Replica;
+import io.cellgate.replication.EntryId;
 import io.cellgate.server.CommandException;
 import io.cellgate.server.admin.AdminReply;
 import io.cellgate.server.admin.AdminRequest;
@@ -93,8 +94,9 @@ final class ProcessController {
         Objects.checkIndex(replicaIndex, Placement.REPLICA_COUNT);
         executeOnReplicas(Set.of(shard), replica -> replica.transferPrimary(replicaIndex));
       }
-      case AdminRequest.AcceptDataLoss(Set<Integer> shards) ->
-          executeOnReplicas(shards, Replica::acceptDataLoss);
+      case AdminRequest.AcceptDataLoss(Map<Integer, EntryId> newestLastByShard) ->
+          newestLastByShard.forEach((shard, last) ->
+              executeOnReplicas(Set.of(shard), replica -> replica.acceptDataLoss(last)));
     }
     return new AdminReply(getStatus(), "");
   }

@@ -4,8 +4,10 @@ import io.cellgate.core.runtime.Counters;
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.node.Node;
 import io.cellgate.node.Replica;
+import io.cellgate.replication.HistoryConflictException;
 import io.cellgate.replication.LogCorruptedException;
 import io.cellgate.replication.NodeReplication;
+import io.cellgate.server.config.DurableFiles;
 import io.cellgate.storage.EngineCorruptedException;
 import io.cellgate.transport.netty.NettyEventLoop;
 import java.io.IOException;
@@ -59,10 +61,15 @@ final class ReplicaStarter {
 
   /** Starts all replicas. {@code openErrors} are those of {@link NodeEngines#openAll}. */
   void startAll(Map<ReplicaSpec, RuntimeException> openErrors) throws IOException {
-    loop.execute(() -> node.setCorruptionHandler(this::stopCorrupted));
+    loop.execute(() -> {
+      node.setCorruptionHandler(this::stopCorrupted);
+      replication.setConflictHandler(this::stopConflicting);
+    });
     for (ReplicaSpec spec : specs) {
       RuntimeException error = openErrors.get(spec);
-      if (error == null) {
+      if (engines.hasConflictMarker(spec)) {
+        logConflict(spec);
+      } else if (error == null) {
         startReplica(spec);
       } else {
         rebuildReplica(spec, error);
@@ -98,7 +105,29 @@ final class ReplicaStarter {
     }
   }
 
-  private void stopCorrupted(ReplicaSpec spec, EngineCorruptedException cause) {
+  private void stopConflicting(ReplicaSpec spec, HistoryConflictException conflict) {
+    if (conflict.isLossAccepted()) {
+      stopCorrupted(spec, conflict);
+      return;
+    }
+    // A restart forgets which entries were committed, and would let the primary overwrite them.
+    DurableFiles.writeFile(engines.getConflictMarker(spec), conflict.getMessage() + "\n");
+    logConflict(spec);
+    node.stopReplica(spec.id(), () -> {});
+    replication.stopReplica(spec);
+  }
+
+  private void logConflict(ReplicaSpec spec) {
+    LOGGER.error(
+        "Replica {} stays stopped and keeps its data: it has committed writes that its shard's primary lacks, as after a revert of three replicas. See {}, and 'A replica contradicts its primary' in docs/site-loss-runbook.md",
+        spec.id(),
+        engines.getConflictMarker(spec));
+  }
+
+  private void stopCorrupted(ReplicaSpec spec, RuntimeException cause) {
+    if (!node.getReplicas().containsKey(spec.id())) {
+      return;
+    }
     throwIfOnlyReplica(cause);
     node.stopReplica(spec.id(), () -> corruptions.add(new Corruption(spec, cause)));
     replication.discardReplica(spec);

@@ -19,6 +19,12 @@ record NodeProgram(
   void startReplicas() {
     if (hostsSeveralReplicas()) {
       node.setCorruptionHandler((spec, _) -> stopCorrupted(host.getReplica(spec)));
+      replication.setConflictHandler((spec, conflict) -> {
+        if (!conflict.isLossAccepted()) {
+          throw conflict;
+        }
+        stopCorrupted(host.getReplica(spec));
+      });
     }
     host.getReplicas().forEach(this::startReplica);
   }

@@ -127,8 +127,8 @@ final class ObservedLog implements ReplicatedLog {
   }
 
   @Override
-  public void acceptDataLoss() {
-    log.acceptDataLoss();
+  public void acceptDataLoss(EntryId newestLast) {
+    log.acceptDataLoss(newestLast);
   }
 
   @Override

@@ -121,7 +121,7 @@ final class DiskRuleTest {
     shard.getReplicas(0, 1, 2).forEach(SimulatedReplica::wipe);
     shard.getReplicas(0, 1, 2).forEach(SimulatedReplica::start);
     shard.assertNoProgress();
-    shard.replicas.forEach(replica -> replica.log.acceptDataLoss());
+    shard.acceptDataLoss();
     shard.waitUntilHealthy();
     assertThat(shard.getPrimaryIndex()).isGreaterThanOrEqualTo(3);
   }
@@ -141,8 +141,8 @@ final class DiskRuleTest {
       for (SimulatedReplica replica : shard.replicas) {
         replica.start();
         replica.clock.observe(routerPosition);
-        replica.log.acceptDataLoss();
       }
+      shard.acceptDataLoss();
       shard.waitUntilHealthy();
       assertThat(getRecoveryEpoch()).isGreaterThan(previousEpoch);
       previousEpoch = getRecoveryEpoch();
@@ -160,7 +160,7 @@ final class DiskRuleTest {
     shard.getReplica(2).wipe();
     shard.getReplica(2).start();
     shard.invariants.expireCommits();
-    shard.getReplica(2).log.acceptDataLoss();
+    shard.acceptDataLoss();
     shard.waitUntilHealthy();
     shard.corruptionExpected = true;
     shard.getReplica(0).start();

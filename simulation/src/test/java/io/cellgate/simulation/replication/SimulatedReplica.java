@@ -3,6 +3,7 @@ package io.cellgate.simulation.replication;
 import io.cellgate.core.position.PositionClock;
 import io.cellgate.core.runtime.Counters;
 import io.cellgate.core.topology.ReplicaSpec;
+import io.cellgate.replication.HistoryConflictException;
 import io.cellgate.replication.LogCorruptedException;
 import io.cellgate.replication.NodeReplication;
 import io.cellgate.replication.ReplicatedLog;
@@ -31,6 +32,7 @@ final class SimulatedReplica {
   PositionClock clock;
   Counters counters;
   int rebuildCount;
+  HistoryConflictException conflict;
 
   /** A superset of the positions of all entries that this replica has ever synced. */
   final Set<Long> syncedPositions = new HashSet<>();
@@ -84,6 +86,17 @@ final class SimulatedReplica {
     stateMachine = new ChecksumStateMachine(this, process, clock, shard.invariants);
     try {
       NodeReplication replication = NodeReplication.open(environment, shard.options, createCluster);
+      replication.setConflictHandler((_, found) -> {
+        conflict = found;
+        if (found.isLossAccepted()) {
+          handleException(process, found);
+        } else {
+          if (!shard.conflictExpected) {
+            process.reportException(found);
+          }
+          kill();
+        }
+      });
       log = stateMachine.start(replication.createLogFactory(spec, network));
     } catch (LogCorruptedException exception) {
       handleException(process, exception);
@@ -103,7 +116,8 @@ final class SimulatedReplica {
 
   /** Rebuilds a corrupted replica from its peers, as the node's process does. */
   private void handleException(SimulatedProcess process, RuntimeException exception) {
-    if (!(exception instanceof LogCorruptedException) || !shard.corruptionExpected) {
+    if (!(exception instanceof LogCorruptedException || exception.equals(conflict))
+        || !shard.corruptionExpected) {
       process.reportException(exception);
     }
     rebuildCount++;

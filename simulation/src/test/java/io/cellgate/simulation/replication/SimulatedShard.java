@@ -49,6 +49,7 @@ final class SimulatedShard {
   final List<EntryId> writes = new ArrayList<>();
 
   boolean corruptionExpected;
+  boolean conflictExpected;
   private boolean writing;
 
   /** Creates the machines, and starts no process. */
@@ -138,6 +139,17 @@ final class SimulatedShard {
   Cancellable isolate(List<SimulatedReplica> side) {
     List<Machine> machines = side.stream().map(replica -> replica.machine).toList();
     return network.partition((from, to) -> machines.contains(from) != machines.contains(to));
+  }
+
+  /** Does what {@code cluster force-recovery --accept-data-loss} does. */
+  void acceptDataLoss() {
+    List<SimulatedReplica> running = replicas.stream().filter(SimulatedReplica::isAlive).toList();
+    EntryId newestLast =
+        running.stream()
+            .map(replica -> replica.log.getLastAppended())
+            .max(EntryId.LOG_ORDER)
+            .orElseThrow();
+    running.forEach(replica -> replica.log.acceptDataLoss(newestLast));
   }
 
   void runFor(long millis) {

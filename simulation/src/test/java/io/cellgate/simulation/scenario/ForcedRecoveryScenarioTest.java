@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.shard.Cluster;
-import io.cellgate.node.Replica;
+import io.cellgate.replication.EntryId;
 import io.cellgate.simulation.cluster.ClusterConfig;
 import io.cellgate.simulation.cluster.DataDirectory;
 import io.cellgate.simulation.cluster.HostedReplica;
@@ -89,7 +89,9 @@ final class ForcedRecoveryScenarioTest extends Scenario {
       node.start();
     }
     runForMillis(1000);
-    cluster.getReplicas(1).forEach(replica -> replica.execute(Replica::acceptDataLoss));
+    cluster
+        .getReplicas(1)
+        .forEach(replica -> replica.execute(node -> node.acceptDataLoss(EntryId.NONE)));
     runForMillis(5000);
     assertThat(cluster.findPrimary(1)).isNotNull();
   }
