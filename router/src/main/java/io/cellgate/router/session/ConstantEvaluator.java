@@ -14,8 +14,10 @@ import io.cellgate.sql.expression.ParameterSignature;
 import io.cellgate.sql.expression.Scope;
 import io.cellgate.sql.expression.SessionValue;
 import io.cellgate.sql.type.Collation;
+import io.cellgate.sql.type.HexadecimalValue;
 import io.cellgate.sql.type.Row;
 import io.cellgate.sql.type.SqlType;
+import io.cellgate.sql.type.TextFormat;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
@@ -88,6 +90,21 @@ public final class ConstantEvaluator implements Scope {
 
   public @Nullable Object evaluate(Expression expression) {
     return new Binder(this).bind(expression).evaluate(Row.EMPTY, values);
+  }
+
+  /** As in MySQL, a user variable holds only an integer, a decimal, a double or a string. */
+  public @Nullable Object evaluateForUserVariable(Expression expression) {
+    BoundExpression bound = new Binder(this).bind(expression);
+    Object value = bound.evaluate(Row.EMPTY, values);
+    return switch (value) {
+      case null -> null;
+      case Float single -> single.doubleValue();
+      case HexadecimalValue(byte[] bytes) -> bytes;
+      default ->
+          bound.type().getFamily().isTemporal()
+              ? TextFormat.formatString(bound.type(), value)
+              : value;
+    };
   }
 
   @Override

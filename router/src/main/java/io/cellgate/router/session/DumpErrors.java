@@ -9,6 +9,7 @@ import io.cellgate.mysql.ColumnDefinition;
 import io.cellgate.mysql.FieldType;
 import io.cellgate.mysql.ResponseWriter;
 import io.cellgate.mysql.ResultColumns;
+import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.ShowStatement;
 import io.cellgate.sql.ast.Statement;
 import java.util.List;
@@ -41,8 +42,7 @@ final class DumpErrors {
   static boolean listsTables(@Nullable Statement statement) {
     return statement instanceof ShowStatement show
         && show.subject() == ShowStatement.Subject.TABLES
-        && !show.full()
-        && show.like() == null;
+        && !show.full();
   }
 
   /**
@@ -64,8 +64,11 @@ final class DumpErrors {
 
   /** Ignores the errors with which the programs probe for features, such as an unknown table. */
   void recordFailure(DatabaseException error, @Nullable Statement statement) {
-    if (firstFailure == null
-        && (listsTables(statement) || !CatalogChecks.isStatementError(error))) {
+    boolean isProbe =
+        CatalogChecks.isStatementError(error)
+            && !error.hasCode(SqlError.COMMAND_DENIED)
+            && !listsTables(statement);
+    if (firstFailure == null && !isProbe) {
       firstFailure = error;
     }
   }

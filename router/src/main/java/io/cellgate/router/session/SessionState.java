@@ -237,6 +237,13 @@ public final class SessionState implements StatementEnvironment, VariableReader 
     return PositionToken.encode(server.options.clusterId(), tokenPosition);
   }
 
+  /**
+   * Makes the next OK packet without uncommitted writes carry the token, even if it is unchanged.
+   */
+  void repeatToken() {
+    token.forgetReport();
+  }
+
   List<StateChange> takeStateChanges() {
     List<StateChange> changes =
         !transaction.hasUncommittedWrites() && token.takeChange()

@@ -31,6 +31,11 @@ final class SessionToken {
     requestedPosition = 0;
   }
 
+  /** Makes the next {@link #takeChange} return true. */
+  void forgetReport() {
+    reportedPosition = -1;
+  }
+
   /** Returns whether the position has changed since the previous call. */
   boolean takeChange() {
     long previous = reportedPosition;

@@ -72,6 +72,9 @@ final class StatementDispatcher {
     if (state.isLoadingTable && readsRows(statement)) {
       throw SqlError.unsupported("SELECT, UPDATE and DELETE between LOCK TABLES and UNLOCK TABLES");
     }
+    if (reportsToken(statement)) {
+      state.repeatToken();
+    }
     ValueBudget.runLimited(() -> {
       switch (statement) {
         case SessionStatement session ->
@@ -292,6 +295,15 @@ final class StatementDispatcher {
   private boolean omitsSystemDatabase() {
     return state.connection.isMariaDbDumpProgram()
         && transaction.getCatalog().isVirtual(Catalog.SYSTEM_DATABASE.name());
+  }
+
+  /** An earlier OK packet with the same token may have gone to a pool's previous borrower. */
+  private static boolean reportsToken(Statement statement) {
+    return switch (statement) {
+      case SessionStatement.Commit _, Statement.Insert _, Statement.Update _, Statement.Delete _ ->
+          true;
+      default -> false;
+    };
   }
 
   /** Such a statement could rely on the exclusion that {@link #lockTables} does not give. */

@@ -54,7 +54,7 @@ public final class VariableAssignment {
     for (Setting setting : settings) {
       switch (setting) {
         case UserVariableSetting(String name, Expression value) ->
-            userValues.put(name, evaluator.evaluate(value));
+            userValues.put(name, evaluator.evaluateForUserVariable(value));
         case SystemVariableSetting(String name, Scope scope, Expression value) ->
             addSystemValue(
                 name,

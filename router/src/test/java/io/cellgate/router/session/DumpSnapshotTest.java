@@ -28,12 +28,14 @@ class DumpSnapshotTest extends SessionFixture {
     assertFails(dump, "USE app", 9006);
   }
 
-  @Test
-  void failedShowTablesListsTableWhoseStatementsFail() throws SQLException {
+  /** The first form is that of mysqldump, and the second that of mariadb-dump. */
+  @ParameterizedTest
+  @ValueSource(strings = {"show tables", "SHOW TABLES LIKE '%'"})
+  void failedShowTablesListsTableWhoseStatementsFail(String statement) throws SQLException {
     execute(connection, "CREATE USER ann IDENTIFIED BY 'secret'", "GRANT SELECT ON *.* TO ann");
     Connection dump = connectDump("app", "ann", "secret");
     execute(connection, "REVOKE ALL ON *.* FROM ann");
-    assertThat(queryRows(dump, "SHOW TABLES")).containsExactly("SHOW TABLES failed");
+    assertThat(queryRows(dump, statement)).containsExactly("SHOW TABLES failed");
     execute(connection, "GRANT SELECT ON *.* TO ann");
     assertFails(dump, "SHOW TABLE STATUS", 9006);
   }

@@ -43,6 +43,18 @@ final class ObservedCluster implements Cluster {
   /** While not null, it fails each read of the catalog or an id counter outside a long snapshot. */
   volatile ClusterError catalogFailure;
 
+  /** While true, such a read waits in {@link #delayedCatalogReads} instead. */
+  volatile boolean delaysCatalogReads;
+
+  /** Each resumes one read on the loop. */
+  final Queue<Runnable> delayedCatalogReads = new ConcurrentLinkedQueue<>();
+
+  /** If not null, it fails the next batch that continues a scan, after its first page. */
+  volatile ClusterError laterPageFailure;
+
+  /** The error with which a blocked batch ends when its statement is cancelled. */
+  volatile ClusterError cancellationError = ClusterError.INTERRUPTED;
+
   /** Each fails one COMMIT. */
   final Queue<ClusterError> commitFailures = new ConcurrentLinkedQueue<>();
 
@@ -52,9 +64,11 @@ final class ObservedCluster implements Cluster {
   /** Log indexes are unavailable below this position. */
   volatile long historyStartPosition;
 
+  private final EventLoop loop;
   private final MemoryCluster cluster;
 
   ObservedCluster(EventLoop loop) {
+    this.loop = loop;
     cluster = new MemoryCluster(3, new ProgramDecoder(), loop::execute);
   }
 
@@ -137,16 +151,12 @@ final class ObservedCluster implements Cluster {
 
     @Override
     public void execute(List<ShardRequest> requests, Callback<List<Page>> callback) {
-      if (admitBatch(requests, callback)) {
-        session.execute(requests, callback);
-      }
+      runBatch(requests, callback, () -> session.execute(requests, callback));
     }
 
     @Override
     public void executeAndCommit(List<ShardRequest> requests, Callback<List<Page>> callback) {
-      if (admitBatch(requests, callback)) {
-        getTransaction().executeAndCommit(requests, callback);
-      }
+      runBatch(requests, callback, () -> getTransaction().executeAndCommit(requests, callback));
     }
 
     @Override
@@ -200,13 +210,25 @@ final class ObservedCluster implements Cluster {
       Callback<List<Page>> interrupted = blockedBatch;
       blockedBatch = null;
       if (interrupted != null) {
-        interrupted.onFailure(ClusterError.INTERRUPTED.toException("interrupted"));
+        interrupted.onFailure(cancellationError.toException("interrupted"));
       }
     }
 
+    private void runBatch(
+        List<ShardRequest> requests, Callback<List<Page>> callback, Runnable batch) {
+      if (delaysCatalogReads && isCatalogProgram(requests)) {
+        delayedCatalogReads.add(() -> loop.execute(batch));
+      } else if (admitBatch(requests, callback)) {
+        batch.run();
+      }
+    }
+
+    private static boolean isCatalogProgram(List<ShardRequest> requests) {
+      return requests.getFirst().program()[0] == 0;
+    }
+
     private boolean admitBatch(List<ShardRequest> requests, Callback<List<Page>> callback) {
-      boolean isCatalogProgram = requests.getFirst().program()[0] == 0;
-      if (isCatalogProgram) {
+      if (isCatalogProgram(requests)) {
         ClusterError failure = opening.kind() == Kind.LONG_SNAPSHOT ? null : catalogFailure;
         if (failure != null) {
           callback.onFailure(failure.toException("injected"));
@@ -221,6 +243,10 @@ final class ObservedCluster implements Cluster {
       boolean isBlocked = blocksBatches;
       batchCount.incrementAndGet();
       ClusterError failure = failures.poll();
+      if (laterPageFailure != null && requests.getFirst().continuation() != null) {
+        failure = laterPageFailure;
+        laterPageFailure = null;
+      }
       if (failure != null) {
         if (opening.kind() == Kind.TRANSACTION) {
           session.close();

@@ -113,6 +113,19 @@ class SessionTokenTest extends SessionFixture {
   }
 
   @Test
+  void unchangedTokenIsSentAfterCommitAndAutocommitWrite() throws SQLException {
+    Connection tracking = server.connectWithOptions("mysql", "trackSessionState=true");
+    List<List<String>> changes = trackChanges(tracking);
+    execute(tracking, INCREMENT, "START TRANSACTION READ ONLY", TOTAL);
+    for (String statement : List.of("COMMIT", "DELETE FROM stock WHERE id = 9")) {
+      changes.clear();
+      execute(tracking, statement);
+      assertThat(List.copyOf(changes))
+          .containsExactly(List.of("position_token", queryRow(tracking, TOKEN)));
+    }
+  }
+
+  @Test
   void showCutReportsCutOfOpenTransaction() throws SQLException {
     execute(connection, "START TRANSACTION READ ONLY", TOTAL);
     long position = getPosition(connection);

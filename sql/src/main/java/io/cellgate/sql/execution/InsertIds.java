@@ -219,7 +219,7 @@ final class InsertIds {
     if (unclaimedIds.isEmpty()) {
       return true;
     }
-    ids.claim(unclaimedIds, execution.awaitResult(_ -> unclaimedIds = new ArrayList<>()));
+    ids.claim(unclaimedIds, execution.awaitIds(_ -> unclaimedIds = new ArrayList<>()));
     return false;
   }
 
@@ -228,7 +228,7 @@ final class InsertIds {
     int count = statementRowCount - (rowIndex - firstIndex);
     ids.allocate(
         count,
-        execution.awaitResult(firstId -> {
+        execution.awaitIds(firstId -> {
           previousId = firstId - 1;
           intervalEnd = previousId + Math.min(count, Long.MAX_VALUE - previousId);
           intervalEnds.put(rowIndex, intervalEnd);

@@ -33,6 +33,7 @@ abstract class StepwiseExecution implements Execution {
   private boolean committed;
   private boolean running;
   private boolean waiting;
+  private boolean waitingForIds;
   private boolean finished;
 
   StepwiseExecution(ExecutionContext context, Callback<StatementResult> callback) {
@@ -51,6 +52,7 @@ abstract class StepwiseExecution implements Execution {
   /** Returns the callback for the operation that the caller starts now. */
   final <T> Callback<T> awaitResult(Consumer<T> handler) {
     waiting = true;
+    waitingForIds = false;
     return new Callback<>() {
       @Override
       public void onSuccess(T operationResult) {
@@ -67,6 +69,16 @@ abstract class StepwiseExecution implements Execution {
         resume();
       }
     };
+  }
+
+  /**
+   * Like {@link #awaitResult}, for AUTO_INCREMENT values. They come from a transaction of their
+   * own, which {@link #cancel} need not wait for.
+   */
+  final Callback<Long> awaitIds(Consumer<Long> handler) {
+    Callback<Long> onIds = awaitResult(handler);
+    waitingForIds = true;
+    return onIds;
   }
 
   /** {@code isLast} is whether only continuations of {@code requests} can follow them. */
@@ -141,6 +153,9 @@ abstract class StepwiseExecution implements Execution {
   @Override
   public final void cancel(DatabaseException error) {
     cancellation = error;
+    if (waitingForIds) {
+      waiting = false;
+    }
     resume();
   }
 

@@ -123,7 +123,7 @@ abstract class WriteExecution extends StepwiseExecution {
     } else if (rowError == null && !requestsByShard.isEmpty()) {
       sendNextRequests();
     } else if (!unclaimedIds.isEmpty()) {
-      getStatementIds().claim(List.copyOf(unclaimedIds), awaitResult(_ -> unclaimedIds.clear()));
+      getStatementIds().claim(List.copyOf(unclaimedIds), awaitIds(_ -> unclaimedIds.clear()));
     } else if (rowError != null) {
       throw rowError;
     } else if (rollBackForRepetition()) {
