@@ -16,6 +16,11 @@ public interface ShardSession {
   default void beginStatement(Footprint footprint) {}
 
   /**
+   * Releases what only the statement needed. The next one would do that too, but may never come.
+   */
+  default void endStatement() {}
+
+  /**
    * Runs a batch in parallel, and returns the pages in request order. A {@link Transaction} runs
    * the requests of one shard in that order, as one step of its event loop. Only the first batch of
    * a session on replicas can still move its cut.

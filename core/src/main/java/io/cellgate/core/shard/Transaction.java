@@ -50,6 +50,14 @@ public interface Transaction extends ShardSession {
    */
   default void cancelStatement() {}
 
+  /**
+   * Runs {@code action}, at once or later, when the shards have released the locks of this ended
+   * transaction, or have not answered in time.
+   */
+  default void whenLocksReleased(Runnable action) {
+    action.run();
+  }
+
   /** Returns false once the transaction has committed, was closed or was rolled back. */
   boolean isActive();
 }

@@ -43,6 +43,7 @@ final class BatchRun {
   private int lockWaitCount;
   private int quorumPollCount;
   private @Nullable SplitPage split;
+  private long firstPartPosition;
   private Cancellable wakeup = Cancellable.NONE;
   private Cancellable timer = Cancellable.NONE;
 
@@ -198,6 +199,9 @@ final class BatchRun {
   }
 
   private void completePart(SplitPage parts, TransactionView view, Page part) {
+    if (parts.getViews().isEmpty()) {
+      firstPartPosition = context.clock().getPosition();
+    }
     Page page = parts.addPart(view, part);
     if (parts.isComplete()) {
       completeBatch(view, List.of(page), null);
@@ -273,11 +277,14 @@ final class BatchRun {
             pages,
             error,
             snapshot,
-            ends ? snapshot : validator.findValidPosition(request.batch()),
+            ends ? snapshot : findValidPosition(views),
             views.stream().anyMatch(TransactionView::hasUnlockedReads),
             transaction.hasLocks(),
             transaction.hasWrites(),
-            listGuards());
+            listGuards(),
+            new Reply.CurrentReads(
+                Math.min(snapshot, term.getCommits().getReleasePosition()),
+                transaction.unreportedKeys.removeAll()));
     if (ends) {
       term.close(transaction);
     }
@@ -288,6 +295,14 @@ final class BatchRun {
             () -> reply,
             new Reply.Unavailable(false),
             () -> createRefusal(ClusterError.NO_PRIMARY, NO_QUORUM_CAUSE));
+  }
+
+  /** A row that an earlier part has passed without a lock can have changed since that part ran. */
+  private long findValidPosition(List<TransactionView> views) {
+    long position = validator.findValidPosition(request.batch());
+    return views.size() > 1 && views.stream().anyMatch(TransactionView::hasUnlockedReads)
+        ? Math.min(position, firstPartPosition)
+        : position;
   }
 
   private void failBatch(DatabaseException error) {
@@ -303,7 +318,8 @@ final class BatchRun {
             true,
             transaction.hasLocks(),
             transaction.hasWrites(),
-            listGuards()));
+            listGuards(),
+            Reply.CurrentReads.NONE));
   }
 
   private List<Guard> listGuards() {

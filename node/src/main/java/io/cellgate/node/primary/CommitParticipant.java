@@ -179,18 +179,14 @@ final class CommitParticipant {
       context.loop().schedule(CLOSE_DELAY_NANOS, this::requestRecentClosedPosition);
       whenApplied(entry.index(), this::requestRecentClosedPosition, () -> {});
     }
-    replyWithOutcome(call, id, computeKeyHashes(writeSet));
+    replyWithOutcome(call, id, collectKeyHashes(transaction));
   }
 
   /** Returns what the router remembers of a write, so that its later reads see it. */
-  private static int @Nullable [] computeKeyHashes(Command.WriteSet writeSet) {
-    List<Write> writes = writeSet.writes();
-    if (writes.size() > Outcome.MAX_KEY_HASHES) {
-      return null;
-    }
-    int[] keyHashes = new int[writes.size()];
-    Arrays.setAll(keyHashes, index -> ByteKey.computeHash(writes.get(index).key()));
-    return keyHashes;
+  private int @Nullable [] collectKeyHashes(OpenTransaction transaction) {
+    int maxCount = context.limits().keyLists().maxTransactionKeys();
+    transaction.writes.keySet().forEach(key -> transaction.unreportedKeys.add(key, maxCount));
+    return transaction.unreportedKeys.removeAll();
   }
 
   /**

@@ -106,6 +106,7 @@ final class CurrentReader implements LockingReader {
   @Override
   public Cursor scan(KeyRange range, boolean descending, Locking locking) {
     startRead(locking);
+    transaction.unreportedKeys.addAllKeys();
     Cursor applied = versions.scan(range, descending, Long.MAX_VALUE, _ -> {});
     IntentIndex unapplied = commits.getUnapplied();
     Iterable<Write> unappliedWrites =
@@ -213,8 +214,8 @@ final class CurrentReader implements LockingReader {
     for (VersionChain chain : versions.findChainsAbove(range, transaction.snapshot)) {
       requireSnapshot(chain.getNewest().commitPosition());
     }
-    if (locksRanges) {
-      locks.grant(new RangeLock(range, locking.mode()), transaction.owner);
+    if (locksRanges && locks.grant(new RangeLock(range, locking.mode()), transaction.owner)) {
+      coverPreviousHolders();
     }
   }
 
@@ -238,6 +239,7 @@ final class CurrentReader implements LockingReader {
 
   /** A previous holder may have written on other shards, which the statement must then see. */
   private void coverPreviousHolders() {
+    transaction.previousHolderPosition = commits.getReleasePosition();
     if (isReadCommitted && hasUnlockedReads) {
       requireSnapshot(commits.getReleasePosition());
     }
@@ -252,6 +254,7 @@ final class CurrentReader implements LockingReader {
   }
 
   private byte @Nullable [] readValue(byte[] key) {
+    transaction.unreportedKeys.add(key, context.limits().keyLists().maxTransactionKeys());
     Write own = writes.find(key);
     return own == null ? getLatest(key) : own.value();
   }

@@ -137,12 +137,15 @@ final class LockTable {
   }
 
   /** Gives {@code owner} a lock on a range in which nothing blocks it. */
-  void grant(RangeLock lock, LockOwner owner) {
-    if (!lock.range().isEmpty() && !ranges.isHeld(owner, lock)) {
+  /** Returns whether the lock is new to {@code owner}. */
+  boolean grant(RangeLock lock, LockOwner owner) {
+    boolean isNew = !lock.range().isEmpty() && !ranges.isHeld(owner, lock);
+    if (isNew) {
       ranges.add(owner, lock);
       owner.ranges.add(lock);
       owner.keyBytes += lock.getKeyBytes();
     }
+    return isNew;
   }
 
   /**

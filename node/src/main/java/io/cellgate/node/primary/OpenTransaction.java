@@ -54,6 +54,16 @@ final class OpenTransaction {
   final NavigableMap<byte[], Write> writes = new TreeMap<>(KeyRange.KEY_ORDER);
   final List<Batched<KeyRange>> reads = new ArrayList<>();
   final Map<ByteKey, byte[]> guards = new LinkedHashMap<>();
+
+  /** The keys whose current rows were read since the last reply. */
+  final KeyHashSet unreportedKeys = new KeyHashSet();
+
+  /** At or above the commit of every previous holder of this transaction's locks. */
+  long previousHolderPosition;
+
+  /** Whether the running statement takes the snapshot that it reads without locks. */
+  boolean takesSnapshot;
+
   private final List<Batched<Undo>> undoLog = new ArrayList<>();
   private final List<Batched<KeyRange>> discardedRanges = new ArrayList<>();
   private final List<ScanLock> scanLocks = new ArrayList<>(0);
@@ -99,6 +109,7 @@ final class OpenTransaction {
       reads.clear();
       readKeyBytes = 0;
     }
+    takesSnapshot = next.takesSnapshot();
     statement = next;
   }
 

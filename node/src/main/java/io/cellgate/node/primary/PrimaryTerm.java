@@ -78,6 +78,7 @@ public final class PrimaryTerm {
               transaction,
               new Reply.Failed(ClusterError.INTERRUPTED, "Query execution was interrupted"));
         }
+        call.reply(Reply.Outcome.ABORTED);
       }
       case Request.CancelBatch cancel -> {
         OpenTransaction transaction = findTransaction(call, cancel.owner());

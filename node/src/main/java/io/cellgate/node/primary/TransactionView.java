@@ -60,7 +60,13 @@ final class TransactionView implements ShardView {
    * result is void. The run still continues to its end, to take all its locks in one pass.
    */
   long getRequiredSnapshot() {
-    return Math.max(requiredSnapshot, current.getRequiredSnapshot());
+    long required = Math.max(requiredSnapshot, current.getRequiredSnapshot());
+    // As in InnoDB, a statement that locks and reads takes its snapshot after it has the locks.
+    boolean usesSnapshot =
+        !reads.isEmpty() || transaction.statement.isolation() == IsolationLevel.REPEATABLE_READ;
+    return transaction.takesSnapshot && usesSnapshot
+        ? Math.max(required, transaction.previousHolderPosition)
+        : required;
   }
 
   /** Returns whether a later cut can change the result although the transaction keeps its locks. */

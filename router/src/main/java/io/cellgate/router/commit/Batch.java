@@ -59,7 +59,6 @@ final class Batch {
 
   private final Set<Participant> awaitedParticipants = new LinkedHashSet<>();
   private final Map<Integer, List<Page>> pagesByShard = new HashMap<>();
-  private final List<Participant> rangeHolders = new ArrayList<>(0);
   private int attemptCount;
   private boolean hasStartedRound;
   private boolean awaitsRound;
@@ -172,10 +171,10 @@ final class Batch {
   private void sendRequest(Participant participant, Consumer<Reply> onReply) {
     List<ShardRequest> works = repeatableWorks.getOrDefault(participant, List.of());
     boolean locksRanges =
-        snapshot.isPerStatement() && attemptCount >= FIRST_ATTEMPT_WITH_RANGES && !works.isEmpty();
-    if (locksRanges) {
-      rangeHolders.add(participant);
-    }
+        snapshot.isPerStatement()
+            && (attemptCount >= FIRST_ATTEMPT_WITH_RANGES || snapshot.isPaged())
+            && !works.isEmpty();
+    participant.hasStatementRanges |= locksRanges;
     participant.lastBatch = number;
     awaitedParticipants.add(participant);
     new PrimaryCall(
@@ -206,6 +205,13 @@ final class Batch {
     if (reply instanceof Reply.Executed executed) {
       participant.update(executed);
       snapshot.raiseCut(executed.snapshot());
+      Reply.CurrentReads reads = executed.currentReads();
+      if (!reads.isEmpty()) {
+        client
+            .getMonitor()
+            .getRecentWrites()
+            .recordCommit(participant.shard, reads.position(), reads.keyHashes());
+      }
       DatabaseException error = executed.error();
       if (error != null) {
         return new Reply.Failed(error);
@@ -255,6 +261,11 @@ final class Batch {
       succeed(true);
       return;
     }
+    if (hasContinuation && !repeatableWorks.isEmpty() && snapshot.tryMarkPaged()) {
+      // Later pages can move the cut, past changes to the rows that this one has not locked.
+      send(List.copyOf(repeatableWorks.keySet()));
+      return;
+    }
     if (hasContinuation) {
       startRound();
     }
@@ -280,7 +291,9 @@ final class Batch {
         requests.stream()
             .map(request -> requireNonNull(iterators.get(request.shard())).next())
             .toList();
-    unlockRanges();
+    if (!snapshot.isPaged()) {
+      transaction.unlockStatementRanges();
+    }
     transaction.finishBatch(requests, hasEnded);
     callback.onSuccess(pages);
   }
@@ -292,13 +305,9 @@ final class Batch {
 
   void fail(DatabaseException error) {
     if (transaction.isRunning(this)) {
-      unlockRanges();
+      transaction.unlockStatementRanges();
       transaction.finishBatch(List.of(), false);
       callback.onFailure(client.recordFailure(error));
     }
-  }
-
-  private void unlockRanges() {
-    rangeHolders.forEach(holder -> holder.send(new Request.UnlockRanges(transaction.id)));
   }
 }

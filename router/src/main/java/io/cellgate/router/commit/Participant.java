@@ -28,6 +28,10 @@ final class Participant {
 
   boolean hasLocks;
   boolean hasWrites;
+
+  /** Whether READ COMMITTED has locked ranges, which do not outlast the statement. */
+  boolean hasStatementRanges;
+
   List<Guard> guards = List.of();
 
   /** A rollback to a savepoint that travels with the next request. */

@@ -33,6 +33,7 @@ public final class PrimaryTransaction implements Transaction {
   private final ClusterClient client;
   private final long minPosition;
   private final Map<Integer, Participant> participants = new TreeMap<>();
+  private final LockRelease lockRelease;
   private final ProbeFilter probeFilter = new ProbeFilter();
   private long lockWaitTimeoutNanos;
   private long position;
@@ -56,11 +57,18 @@ public final class PrimaryTransaction implements Transaction {
     this.minPosition = options.minPosition();
     this.lockWaitTimeoutNanos = options.lockWaitTimeoutNanos();
     this.snapshot = new SnapshotState(options.isolation());
+    this.lockRelease = new LockRelease(client.getLoop());
     this.id = client.createId();
   }
 
   @Override
+  public void endStatement() {
+    unlockStatementRanges();
+  }
+
+  @Override
   public void beginStatement(Footprint footprint) {
+    endStatement();
     snapshot.beginStatement(nextBatch, footprint.locks());
     mayStatementWrite = footprint.mayWrite();
   }
@@ -218,6 +226,11 @@ public final class PrimaryTransaction implements Transaction {
   }
 
   @Override
+  public void whenLocksReleased(Runnable action) {
+    lockRelease.whenComplete(action);
+  }
+
+  @Override
   public void cancelStatement() {
     if (running != null) {
       running.cancel();
@@ -250,7 +263,13 @@ public final class PrimaryTransaction implements Transaction {
     active = false;
     abortCause = cause;
     client.getOpenTransactions().remove(this);
-    sendToAll(new Request.Rollback(id));
+    for (Participant participant : participants.values()) {
+      if (participant.link != null && (participant.hasLocks || running != null)) {
+        lockRelease.sendRollback(participant.link, id);
+      } else {
+        participant.send(new Request.Rollback(id));
+      }
+    }
     // A batch that can commit must report what really happened, so it waits for its reply.
     if (running != null && running.ending != Ending.COMMIT) {
       running.fail(cause);
@@ -318,6 +337,15 @@ public final class PrimaryTransaction implements Transaction {
 
   List<Participant> getUnconfirmedParticipants() {
     return participants.values().stream().filter(snapshot::isUnconfirmed).toList();
+  }
+
+  void unlockStatementRanges() {
+    for (Participant participant : participants.values()) {
+      if (participant.hasStatementRanges) {
+        participant.hasStatementRanges = false;
+        participant.send(new Request.UnlockRanges(id));
+      }
+    }
   }
 
   void sendToAll(Request request) {

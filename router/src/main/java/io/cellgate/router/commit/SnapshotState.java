@@ -14,6 +14,7 @@ final class SnapshotState {
   private boolean locksRows;
   private boolean readsWithoutLocks = true;
   private boolean isStrongCut;
+  private boolean isPaged;
 
   SnapshotState(IsolationLevel isolation) {
     this.isolation = isolation;
@@ -22,6 +23,7 @@ final class SnapshotState {
   void beginStatement(int firstBatch, boolean statementLocksRows) {
     statementBatch = firstBatch;
     isStatementDeclared = true;
+    isPaged = false;
     locksRows = statementLocksRows;
     readsWithoutLocks = !statementLocksRows;
   }
@@ -65,6 +67,18 @@ final class SnapshotState {
 
   boolean isPerStatement() {
     return isolation == IsolationLevel.READ_COMMITTED;
+  }
+
+  /** Returns whether a locking statement of READ COMMITTED has several pages, and locks ranges. */
+  boolean isPaged() {
+    return isPaged;
+  }
+
+  /** Notes that the statement has several pages, and returns whether {@link #isPaged} changed. */
+  boolean tryMarkPaged() {
+    boolean wasPaged = isPaged;
+    isPaged = isPerStatement() && locksRows;
+    return isPaged && !wasPaged;
   }
 
   /** Returns whether later statements read the present cut. */

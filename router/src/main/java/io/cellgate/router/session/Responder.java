@@ -98,8 +98,8 @@ public final class Responder {
     Runnable next = nextStatement;
     clearStatement();
     state.transaction.reportSuccess();
-    responses.writeOk(affectedRows, lastInsertId, finishDiagnostics(affectedRows), info);
-    scheduleStatement(next);
+    long warningCount = finishDiagnostics(affectedRows);
+    finishResponse(() -> responses.writeOk(affectedRows, lastInsertId, warningCount, info), next);
   }
 
   void beginResultSet(ResultColumns columns) {
@@ -110,8 +110,8 @@ public final class Responder {
   void endResultSet() {
     Runnable next = nextStatement;
     clearStatement();
-    responses.endResultSet(finishDiagnostics(-1));
-    scheduleStatement(next);
+    long warningCount = finishDiagnostics(-1);
+    finishResponse(() -> responses.endResultSet(warningCount), next);
   }
 
   void sendError(DatabaseException cause) {
@@ -128,10 +128,19 @@ public final class Responder {
     state.diagnostics.failStatement(error, recordsNotes());
     state.server.counters.countError(error.hasCode(ClusterError.CONFLICT) ? cause : error);
     if (needsPlaceholder) {
-      DumpErrors.writePlaceholderTable(responses, hasColumns);
+      finishResponse(() -> DumpErrors.writePlaceholderTable(responses, hasColumns), null);
     } else {
-      responses.writeError(error);
+      finishResponse(() -> responses.writeError(error), null);
     }
+  }
+
+  private void finishResponse(Runnable writeLastPacket, @Nullable Runnable next) {
+    state.transaction.whenLocksReleased(() -> {
+      if (!state.connection.isClosed()) {
+        writeLastPacket.run();
+        scheduleStatement(next);
+      }
+    });
   }
 
   void resumeOutput() {

@@ -57,6 +57,9 @@ public final class TransactionState {
   /** The same object as {@link #session} if that runs on primaries, else null. */
   private @Nullable Transaction transaction;
 
+  /** The last transaction that was closed since the previous response. */
+  private @Nullable Transaction closedTransaction;
+
   /** The catalog at the cut of the open long snapshot, else null. Later DDL does not affect it. */
   private @Nullable Catalog snapshotCatalog;
 
@@ -69,7 +72,7 @@ public final class TransactionState {
   private int statementSavepoint;
   private boolean hasWritten;
 
-  /** Whether a read-only transaction has locks, which its commit must confirm. */
+  /** Whether a read-only transaction has run FOR SHARE. */
   private boolean hasSharedLocks;
 
   /** Whether the running statement has committed writes, and the client does not know yet. */
@@ -276,7 +279,7 @@ public final class TransactionState {
   }
 
   void finishStatement() {
-    state.raisePosition(getSnapshotPosition());
+    endStatement();
     if (isOpen()) {
       isPinned = session != null;
     } else {
@@ -291,7 +294,7 @@ public final class TransactionState {
    * @param isClosed whether {@link #interruptStatement} closed the session
    */
   boolean failStatement(DatabaseException error, boolean hasSentRows, boolean isClosed) {
-    state.raisePosition(getSnapshotPosition());
+    endStatement();
     if (!isOpen() || !(isPinned || hasSentRows || revealsRows(error))) {
       closeSession();
       return !hasSentRows;
@@ -306,6 +309,24 @@ public final class TransactionState {
       }
     }
     return false;
+  }
+
+  private void endStatement() {
+    state.raisePosition(getSnapshotPosition());
+    if (session != null) {
+      session.endStatement();
+    }
+  }
+
+  /** Delays {@code response} until other connections can take the locks that it reports free. */
+  void whenLocksReleased(Runnable response) {
+    Transaction closed = closedTransaction;
+    closedTransaction = null;
+    if (closed == null) {
+      response.run();
+    } else {
+      closed.whenLocksReleased(response);
+    }
   }
 
   /** An error such as a duplicate key is a result, so its locks and snapshot must last. */
@@ -382,7 +403,7 @@ public final class TransactionState {
 
   public void commit(Callback<Long> callback) {
     checkNotLost();
-    if ((kind == Kind.READ_WRITE || hasSharedLocks) && transaction != null) {
+    if (transaction != null) {
       Consumer<Long> onCommit =
           position -> {
             state.raisePosition(position);
@@ -535,6 +556,9 @@ public final class TransactionState {
 
   private void closeSession() {
     ShardSession closing = session;
+    if (transaction != null) {
+      closedTransaction = transaction;
+    }
     session = null;
     transaction = null;
     snapshotCatalog = null;

@@ -160,6 +160,7 @@ final class SessionRun {
           if (isCutDelayed) {
             recordExemptions();
           }
+          requireNonNull(session).endStatement();
           record.position = position;
           if (commits) {
             handleCommitted(position);

@@ -2,7 +2,6 @@ package io.cellgate.simulation.workload;
 
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.shard.Footprint;
-import io.cellgate.core.shard.IsolationLevel;
 import io.cellgate.core.shard.ShardSession;
 import io.cellgate.simulation.runtime.InvariantViolation;
 import java.util.ArrayList;
@@ -63,7 +62,7 @@ abstract class StatementRun {
     if (writeIds.length == 0 && access.kind() == Operation.Kind.UPDATE) {
       session.writes.remove(access.writeId());
     }
-    if (writeIds.length > 0 || provesAbsence(access.kind())) {
+    if (writeIds.length > 0 || access.kind() != Operation.Kind.SCAN_SKIP_LOCKED) {
       session.observations.add(
           new Observation(
               access.row(),
@@ -72,15 +71,6 @@ abstract class StatementRun {
               statementIndex,
               startTime));
     }
-  }
-
-  /** As in InnoDB, a locking scan at READ COMMITTED can miss a row that is inserted behind it. */
-  private boolean provesAbsence(Operation.Kind kind) {
-    boolean canMissInsert =
-        kind.isLocking()
-            && session.getPlan().isolation() == IsolationLevel.READ_COMMITTED
-            && statement.pageSize() != Integer.MAX_VALUE;
-    return !canMissInsert && kind != Operation.Kind.SCAN_SKIP_LOCKED;
   }
 
   private int[] removeOwnWrites(Access access, int[] writeIds) {

@@ -8,15 +8,21 @@ import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.router.routing.ClusterMonitor;
 import io.cellgate.simulation.cluster.SimulatedCluster;
 import io.cellgate.simulation.runtime.Machine;
+import io.cellgate.simulation.workload.Operation;
 import io.cellgate.simulation.workload.Operation.Kind;
 import io.cellgate.simulation.workload.Row;
 import io.cellgate.simulation.workload.SessionPlan;
 import io.cellgate.simulation.workload.SessionPlan.Mode;
 import io.cellgate.simulation.workload.SessionRecord;
 import io.cellgate.simulation.workload.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -42,6 +48,25 @@ final class RouterWritesScenarioTest extends Scenario {
       run("a", planWrite(X, Y));
       assertThat(countSeenWrites(run("a", planRead(Mode.CUT, Y)))).containsExactly(writeCount);
     }
+  }
+
+  /** A locking read that changes nothing stands for an UPDATE that finds its value stored. */
+  @ParameterizedTest
+  @CsvSource({"LOCK,", "SCAN_FOR_UPDATE,", "LOCK, 0", "LOCK, 1"})
+  void readSeesWhatAStatementFoundAlreadyWritten(Kind kind, Integer writtenShard) {
+    holdSiteCutBack();
+    run("b", planWrite(X));
+    Map<Integer, List<Operation>> operations = new TreeMap<>();
+    operations.put(0, new ArrayList<>(Statement.create(kind, X).operations().get(0)));
+    if (writtenShard != null) {
+      operations
+          .computeIfAbsent(writtenShard, _ -> new ArrayList<>())
+          .add(new Operation(Kind.APPEND, OTHER_ROW.key()));
+    }
+    Statement statement = new Statement(operations, 0, Integer.MAX_VALUE, false);
+    assertThat(run("a", SessionPlan.create(Mode.AUTOCOMMIT, statement)).getError()).isNull();
+
+    assertThat(countSeenWrites(run("a", planRead(Mode.CUT, X)))).containsExactly(1);
   }
 
   @Test

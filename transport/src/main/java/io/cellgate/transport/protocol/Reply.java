@@ -57,6 +57,17 @@ public sealed interface Reply extends Message {
     return keyHashes;
   }
 
+  private static void writeOptionalKeyHashes(ByteWriter writer, int @Nullable [] keyHashes) {
+    writer.writeBoolean(keyHashes != null);
+    if (keyHashes != null) {
+      writeKeyHashes(writer, keyHashes);
+    }
+  }
+
+  private static int @Nullable [] readOptionalKeyHashes(ByteReader reader) {
+    return reader.readBoolean() ? readKeyHashes(reader) : null;
+  }
+
   /** The keys that a program read, and the recovery epoch of the replica that ran it. */
   record ReadSet(int[] keyHashes, long recoveryEpoch) {
     static final ReadSet UNKNOWN = new ReadSet(new int[0], 0);
@@ -216,6 +227,29 @@ public sealed interface Reply extends Message {
   }
 
   /**
+   * The keys whose current rows a batch read. A write that finds its value already stored logs
+   * nothing, yet its router's later reads must see that value.
+   *
+   * @param position at or above the commits of those rows
+   * @param keyHashes null if they are many, or a range
+   */
+  record CurrentReads(long position, int @Nullable [] keyHashes) {
+    public static final CurrentReads NONE = new CurrentReads(0, new int[0]);
+
+    public boolean isEmpty() {
+      return keyHashes != null && keyHashes.length == 0;
+    }
+
+    private void writeTo(ByteWriter writer) {
+      writeOptionalKeyHashes(writer.writeLong(position), keyHashes);
+    }
+
+    private static CurrentReads readFrom(ByteReader reader) {
+      return new CurrentReads(reader.readLong(), readOptionalKeyHashes(reader));
+    }
+  }
+
+  /**
    * A batch ran, and the transaction has not failed on the node.
    *
    * @param pages one for each program, unless there is an {@code error}
@@ -231,7 +265,8 @@ public sealed interface Reply extends Message {
       boolean hasUnlockedReads,
       boolean hasLocks,
       boolean hasWrites,
-      List<Guard> guards)
+      List<Guard> guards,
+      CurrentReads currentReads)
       implements Reply {
     static final int TAG = 5;
 
@@ -244,6 +279,7 @@ public sealed interface Reply extends Message {
       writer.writeLong(snapshot).writeLong(validPosition);
       writer.writeBoolean(hasUnlockedReads).writeBoolean(hasLocks).writeBoolean(hasWrites);
       writer.writeList(guards, Guard::writeTo);
+      currentReads.writeTo(writer);
     }
 
     private static Executed readFields(ByteReader reader) {
@@ -255,7 +291,8 @@ public sealed interface Reply extends Message {
           reader.readBoolean(),
           reader.readBoolean(),
           reader.readBoolean(),
-          reader.readList(Guard::readFrom));
+          reader.readList(Guard::readFrom),
+          CurrentReads.readFrom(reader));
     }
   }
 
@@ -264,11 +301,11 @@ public sealed interface Reply extends Message {
    *
    * @param position of the PREPARE or the commit, else 0
    * @param output the program's output, for a commit made by an Execute
-   * @param keyHashes of the keys written on this shard, or null if they are many or no longer known
+   * @param keyHashes of the keys that were written or read for that on this shard, or null if they
+   *     are many or no longer known
    */
   record Outcome(State state, long position, byte[] output, int @Nullable [] keyHashes)
       implements Reply {
-    public static final int MAX_KEY_HASHES = 256;
     public static final Outcome ABORTED = new Outcome(State.ABORTED, 0);
     public static final Outcome EXPIRED = new Outcome(State.EXPIRED, 0);
     static final int TAG = 6;
@@ -297,10 +334,7 @@ public sealed interface Reply extends Message {
     @Override
     public void writeTo(ByteWriter writer) {
       writer.writeByte(TAG).writeEnum(state).writeLong(position).writeBytes(output);
-      writer.writeBoolean(keyHashes != null);
-      if (keyHashes != null) {
-        writeKeyHashes(writer, keyHashes);
-      }
+      writeOptionalKeyHashes(writer, keyHashes);
     }
 
     private static Outcome readFields(ByteReader reader) {
@@ -308,7 +342,7 @@ public sealed interface Reply extends Message {
           reader.readEnum(State.values()),
           reader.readLong(),
           reader.readBytes(),
-          reader.readBoolean() ? readKeyHashes(reader) : null);
+          readOptionalKeyHashes(reader));
     }
   }
 

@@ -26,9 +26,14 @@ public record StatementOptions(
   public static final StatementOptions FIRST =
       new StatementOptions(IsolationLevel.REPEATABLE_READ, 0, 0, false, false, false);
 
+  /** Returns whether one of the statement's own batches took the snapshot. */
+  public boolean takesSnapshot() {
+    return snapshotBatch != NO_SNAPSHOT && snapshotBatch >= firstBatch;
+  }
+
   /** Returns whether the statement must see table versions that are newer than its snapshot. */
   public boolean needsCurrentGuards() {
-    return !repeatsSnapshot && (snapshotBatch == NO_SNAPSHOT || snapshotBatch < firstBatch);
+    return !repeatsSnapshot && !takesSnapshot();
   }
 
   void writeTo(ByteWriter writer) {

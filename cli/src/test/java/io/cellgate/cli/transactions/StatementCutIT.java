@@ -1,0 +1,117 @@
+package io.cellgate.cli.transactions;
+
+import static io.cellgate.cli.transactions.Client.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellgate.cli.harness.TestCluster;
+import io.cellgate.sql.schema.ShardHash;
+import io.cellgate.sql.type.SqlType;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A locking statement reads one cut, which has all that the previous holders committed. */
+class StatementCutIT extends AbstractTransactionIT {
+  @ParameterizedTest
+  @ValueSource(strings = {"t.id = 10", "t.id < 15"})
+  void unlockedTableIsReadAfterTheLockWait(String condition) throws Exception {
+    first.execute("CREATE TABLE refund (id INT PRIMARY KEY, amount INT)");
+    String query =
+        "SELECT COALESCE(amount, 0) FROM t LEFT JOIN refund ON refund.id = t.id WHERE %s FOR UPDATE OF t"
+            .formatted(condition);
+    assertThat(first.run("BEGIN", query)).isEqualTo("0");
+    Future<String> amount = second.startBlocked("BEGIN", query);
+    first.execute("INSERT INTO refund VALUES (10, 80)", "COMMIT");
+
+    assertThat(await(amount)).isEqualTo("80");
+    assertThat(second.run("SELECT SUM(amount) FROM refund")).isEqualTo("80");
+  }
+
+  @Test
+  void updateOfSeveralPagesSeesAWholeTransactionAndKeepsNoRangeLock() throws Exception {
+    List<Long> ids = listIds(0, 6000);
+    createItems(ids.subList(1, ids.size() - 2));
+    long blockedId = ids.get(ids.size() - 10);
+    third.execute("BEGIN", "UPDATE items SET n = 0 WHERE id = " + blockedId);
+    first.begin(READ_COMMITTED);
+    Future<String> update =
+        first.startBlocked("UPDATE items SET n = 1 WHERE flag = 1 OR id = " + blockedId);
+    Future<String> insert =
+        second.start(
+            "INSERT INTO items VALUES (%d, 1, 0), (%d, 1, 0)"
+                .formatted(ids.getFirst(), ids.getLast()));
+    // Time for the insert to commit, if nothing blocks it.
+    Thread.sleep(500);
+    third.execute("COMMIT");
+
+    // If the two statements deadlock, the insert is the younger one, and its router repeats it.
+    assertThat(await(update)).isIn("1", "3");
+    assertThat(await(insert)).isEqualTo("2");
+  }
+
+  /** The filter is slow, so that the other transaction commits between two parts of the page. */
+  @Test
+  void updateOfOnePageSeesAWholeTransaction() throws Exception {
+    List<Long> firstIds = listIds(0, 3000);
+    List<Long> secondIds = listIds(1, 3000);
+    createItems(firstIds);
+    insertItems(secondIds);
+    for (int round = 1; round <= 5; round++) {
+      second.execute(
+          "BEGIN",
+          "UPDATE items SET flag = %d WHERE id IN (%d, %d)"
+              .formatted(round, firstIds.getFirst(), secondIds.getLast()));
+      first.begin(READ_COMMITTED);
+      Future<String> update =
+          first.start(
+              "UPDATE items SET n = n + 1 WHERE LENGTH(SHA2(REPEAT(id, 1000), 512)) * flag = "
+                  + 128 * round);
+      Thread.sleep(10L * round);
+      second.execute("COMMIT");
+
+      assertThat(await(update)).isIn("0", "2");
+      first.execute("COMMIT");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ROLLBACK", "SELECT id FROM t FOR UPDATE"})
+  void responseThatEndsATransactionFollowsTheReleaseOfItsLocks(String lastStatement)
+      throws Exception {
+    for (int id = 10; id <= 120; id += 10) {
+      if (lastStatement.equals("ROLLBACK")) {
+        third.execute("BEGIN", "SELECT id FROM t FOR UPDATE");
+      }
+      third.execute(lastStatement);
+
+      assertThat(first.run("SELECT id FROM t WHERE id = " + id + " FOR UPDATE NOWAIT"))
+          .isEqualTo(String.valueOf(id));
+    }
+  }
+
+  private void createItems(List<Long> ids) throws SQLException {
+    first.execute("CREATE TABLE items (id BIGINT PRIMARY KEY, flag INT, n INT)");
+    insertItems(ids);
+  }
+
+  private void insertItems(List<Long> ids) throws SQLException {
+    first.execute(
+        ids.stream()
+            .map("(%d, 0, 0)"::formatted)
+            .collect(Collectors.joining(",", "INSERT INTO items VALUES ", "")));
+  }
+
+  private static List<Long> listIds(int shard, int count) {
+    int shardCount = TestCluster.getShared().getConfig().getTopology().getShardCount();
+    return LongStream.iterate(1, id -> id + 1)
+        .filter(id -> ShardHash.getShard(SqlType.BIGINT, id, shardCount) == shard)
+        .limit(count)
+        .boxed()
+        .toList();
+  }
+}
