@@ -136,8 +136,10 @@ final class LockTable {
     return isNew;
   }
 
-  /** Gives {@code owner} a lock on a range in which nothing blocks it. */
-  /** Returns whether the lock is new to {@code owner}. */
+  /**
+   * Gives {@code owner} a lock on a range in which nothing blocks it. Returns whether it is new to
+   * {@code owner}.
+   */
   boolean grant(RangeLock lock, LockOwner owner) {
     boolean isNew = !lock.range().isEmpty() && !ranges.isHeld(owner, lock);
     if (isNew) {
