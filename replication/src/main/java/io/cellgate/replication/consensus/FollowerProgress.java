@@ -29,6 +29,7 @@ final class FollowerProgress {
   private static final long FULL_BATCH_INTERVAL_NANOS = MILLISECONDS.toNanos(2);
 
   private static final long RESPONSE_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
+  private static final long PROGRESS_TIMEOUT_NANOS = SECONDS.toNanos(10);
   private static final long SNAPSHOT_RETRY_DELAY_NANOS = SECONDS.toNanos(1);
 
   final int index;
@@ -38,6 +39,10 @@ final class FollowerProgress {
   private final RateLimiter catchUpLimiter;
   private @Nullable Acknowledgement acknowledgement;
   private long responsiveUntil = Long.MIN_VALUE;
+
+  /** A follower with a full disk answers, but must pin no log after this time. */
+  private long progressDeadline = Long.MIN_VALUE;
+
   private long nextIndex;
   private int epoch;
   private long nextHeartbeatTime = Long.MIN_VALUE;
@@ -75,6 +80,9 @@ final class FollowerProgress {
 
   /** Replaces the last acknowledgement: after a restart on an old disk, progress goes backward. */
   void onAcknowledgement(Acknowledgement received, long now) {
+    if (acknowledgement == null || acknowledgement.matchIndex() != received.matchIndex()) {
+      progressDeadline = now + PROGRESS_TIMEOUT_NANOS;
+    }
     acknowledgement = received;
     responsiveUntil = now + RESPONSE_TIMEOUT_NANOS;
     long proofTime = replica.toProofTime(now);
@@ -145,6 +153,7 @@ final class FollowerProgress {
     if (snapshot != null && snapshot.isFinished()) {
       if (snapshot.isInstalled()) {
         resetNextIndex(snapshot.getLastIndex() + 1);
+        progressDeadline = now + PROGRESS_TIMEOUT_NANOS;
       }
       snapshot = null;
       nextSnapshotTime = now + SNAPSHOT_RETRY_DELAY_NANOS;
@@ -288,12 +297,12 @@ final class FollowerProgress {
     return acknowledgement != null && acknowledgement.eligible();
   }
 
-  /** Returns the index after which the follower is about to read the log, if it is running. */
+  /** Returns the index after which the follower is about to read the log, if it makes progress. */
   long getNeededIndex(long now) {
     if (snapshot != null) {
       return snapshot.getLastIndex();
     }
-    return now < responsiveUntil ? nextIndex - 1 : Long.MAX_VALUE;
+    return now < responsiveUntil && now < progressDeadline ? nextIndex - 1 : Long.MAX_VALUE;
   }
 
   /** Returns the index through which the follower needs no cached entry. */

@@ -20,6 +20,11 @@ public interface Disk {
   /** Deletes the file {@code name} if it exists. */
   void deleteFile(String name) throws IOException;
 
+  /** Returns the space that is left for this directory, or the maximum if that is unknown. */
+  default long getFreeBytes() {
+    return Long.MAX_VALUE;
+  }
+
   /** Makes all earlier creations and deletions durable. */
   void syncDirectory() throws IOException;
 }

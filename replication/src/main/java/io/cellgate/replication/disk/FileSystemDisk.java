@@ -24,6 +24,9 @@ public final class FileSystemDisk implements Disk {
     PrivateFiles.createDirectories(this.directory);
   }
 
+@Override
+public long getFreeBytes() { return directory.toFile().getUsableSpace(); }
+
   @Override
   public List<String> listFiles() throws IOException {
     try (Stream<Path> paths = Files.list(directory)) {

@@ -130,7 +130,9 @@ final class LogPurger {
     return garbageBytes > retainedBytes
         && (garbageBytes > liveBytes || isOldestSegmentReleasable())
         && (garbageBytes > CATCH_UP_RETENTION_FACTOR * retainedBytes
-            || stores.stream().noneMatch(this::isOldestSegmentNeeded));
+            || stores.stream().noneMatch(this::isOldestSegmentNeeded)
+            // A purge must write, so it cannot free a disk that is already full.
+            || garbageBytes - retainedBytes > files.getFreeBytes());
   }
 
   /** Returns whether the oldest segment has entries, and none of them would have to be copied. */

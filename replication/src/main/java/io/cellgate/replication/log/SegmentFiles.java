@@ -205,6 +205,10 @@ final class SegmentFiles {
     segmentsByAddress.clear();
   }
 
+  long getFreeBytes() {
+    return disk.getFreeBytes();
+  }
+
   long getStartAddress() {
     return segmentsByAddress.firstKey();
   }

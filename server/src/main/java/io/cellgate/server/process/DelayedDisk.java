@@ -19,6 +19,9 @@ final class DelayedDisk implements Disk {
     syncDelayNanos = delayNanos;
   }
 
+@Override
+public long getFreeBytes() { return delegate.getFreeBytes(); }
+
   @Override
   public List<String> listFiles() throws IOException {
     return delegate.listFiles();
