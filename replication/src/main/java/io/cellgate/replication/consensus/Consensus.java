@@ -165,6 +165,7 @@ public final class Consensus {
   /** Does everything that is due, and returns the time of the next poll. */
   public long poll() {
     long now = replica.readClock();
+    replica.expireAcceptance(now);
     if (log.isCacheFull()) {
       log.releaseThrough(
           Math.min(

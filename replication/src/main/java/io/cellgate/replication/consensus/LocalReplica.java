@@ -15,6 +15,11 @@ import java.util.List;
 
 /** The state of this replica that outlasts roles: its log, commit point, proofs and standing. */
 public final class LocalReplica {
+  /**
+   * Shorter than the command's wait for a primary, so that no recovery starts after it has failed.
+   */
+  private static final long ACCEPTANCE_TIMEOUT_NANOS = SECONDS.toNanos(55);
+
   private static final int MAX_PENDING_PROOFS = 1024;
   private static final long MAX_ELIGIBLE_APPLY_LAG_NANOS = SECONDS.toNanos(2);
 
@@ -43,6 +48,8 @@ public final class LocalReplica {
 
   /** The recovery epoch in which an operator accepted data loss, or -1. */
   private long lossEpoch = -1;
+
+  private long acceptanceDeadline;
 
   /** The last entry of the newest log that the operator saw. Its loss was not accepted. */
   private EntryId requiredLast = EntryId.NONE;
@@ -143,8 +150,16 @@ public final class LocalReplica {
   /** See {@link ReplicatedLog#acceptDataLoss}. */
   public void acceptDataLoss(EntryId newestLast) {
     if (!isVerified()) {
+      acceptanceDeadline = host.nanoTime() + ACCEPTANCE_TIMEOUT_NANOS;
       lossEpoch = RecoveryEpoch.fromTerm(Math.max(log.getTerm(), newestLast.term()));
       requiredLast = newestLast;
+    }
+  }
+
+  /** Ends an acceptance of data loss that has started no recovery epoch by its deadline. */
+  void expireAcceptance(long now) {
+    if (now >= acceptanceDeadline && RecoveryEpoch.fromTerm(log.getTerm()) <= lossEpoch) {
+      withdrawAcceptance();
     }
   }
 

@@ -24,8 +24,10 @@ public final class FileSystemDisk implements Disk {
     PrivateFiles.createDirectories(this.directory);
   }
 
-@Override
-public long getFreeBytes() { return directory.toFile().getUsableSpace(); }
+  @Override
+  public long getFreeBytes() {
+    return directory.toFile().getUsableSpace();
+  }
 
   @Override
   public List<String> listFiles() throws IOException {

@@ -19,8 +19,10 @@ final class DelayedDisk implements Disk {
     syncDelayNanos = delayNanos;
   }
 
-@Override
-public long getFreeBytes() { return delegate.getFreeBytes(); }
+  @Override
+  public long getFreeBytes() {
+    return delegate.getFreeBytes();
+  }
 
   @Override
   public List<String> listFiles() throws IOException {

@@ -112,6 +112,32 @@ final class ForcedRecoveryTest {
   }
 
   @Test
+  void acceptanceThatStartsNoRecoveryWithinTheCommandsTimeoutEnds() {
+    commitEntry();
+    Cancellable partition = shard.isolate(shard.getReplicas(3, 4));
+    wipeReplicas(0, 1, 2);
+    shard.acceptDataLoss();
+    shard.runFor(60_000);
+    partition.cancel();
+    assertNoElection();
+
+    shard.acceptDataLoss();
+    shard.waitUntilHealthy();
+  }
+
+  @Test
+  void acceptanceOutlastsTheCommandsTimeoutOnceTheRecoveryHasStarted() {
+    EntryId entry = commitEntry();
+    wipeReplicas(0, 1, 2, 3);
+    shard.acceptDataLoss();
+    shard.waitUntil("the election", shard.getReplica(4).stateMachine::isPrimary);
+    Cancellable partition = shard.isolate(shard.getReplicas(4));
+    shard.runFor(70_000);
+    partition.cancel();
+    assertRecoveryKeeps(entry);
+  }
+
+  @Test
   void suspectedRevertEndsTheAcceptance() {
     wipeReplicas(0, 1, 2, 3, 4);
     Cancellable partition = shard.isolate(shard.getReplicas(0));

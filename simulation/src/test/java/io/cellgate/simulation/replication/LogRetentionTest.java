@@ -1,15 +1,21 @@
 package io.cellgate.simulation.replication;
 
-import io.cellgate.replication.ReplicationOptions;
 import static io.cellgate.simulation.replication.SimulatedShard.SMALL_OPTIONS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.replication.ReplicationOptions;
 import org.junit.jupiter.api.Test;
 
 final class LogRetentionTest {
   private static final ReplicationOptions OPTIONS =
       new ReplicationOptions(
-          SMALL_OPTIONS.idleIntervalNanos(), SMALL_OPTIONS.failbackDelayNanos(), 64 << 10, 1 << 20, 4096, 1 << 20, 16 << 20);
+          SMALL_OPTIONS.idleIntervalNanos(),
+          SMALL_OPTIONS.failbackDelayNanos(),
+          64 << 10,
+          1 << 20,
+          4096,
+          1 << 20,
+          16 << 20);
 
   @Test
   void followerThatSyncsNothingPinsNoLog() {

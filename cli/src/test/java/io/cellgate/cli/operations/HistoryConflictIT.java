@@ -1,0 +1,148 @@
+package io.cellgate.cli.operations;
+
+import static io.cellgate.cli.harness.Queries.execute;
+import static io.cellgate.cli.harness.Queries.queryRows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellgate.cli.harness.TestCluster;
+import io.cellgate.cli.harness.Waiting;
+import io.cellgate.core.topology.ReplicaSpec;
+import io.cellgate.server.config.DataDirectory;
+import io.cellgate.server.config.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Two intact replicas of shard 0 return with committed entries that their new primary lacks. */
+class HistoryConflictIT {
+  @Test
+  void forcedRecoveryRebuildsOnlyTheReplicasOfItsShard() {
+    try (TestCluster cluster = TestCluster.start(2)) {
+      List<ReplicaSpec> replicas = cluster.getConfig().getReplicas(0);
+      List<ReplicaSpec> intact = replicas.subList(0, 2);
+      String[] lostIds = getNodeIds(replicas.subList(2, 5));
+      cluster.pause(getNodeIds(intact));
+      cluster.kill(lostIds);
+      Stream.of(lostIds).forEach(cluster::wipe);
+      cluster.startStopped();
+      cluster
+          .runCommand("cluster", "force-recovery", "--shard", "0", "--accept-data-loss")
+          .requireSuccess();
+      cluster.resume(getNodeIds(intact));
+
+      for (ReplicaSpec replica : intact) {
+        Path nodeCopy = cluster.getProcessDirectory(replica.nodeId()).resolve("damaged");
+        Path replicaCopy = cluster.getEngineDirectory(replica.id()).resolveSibling("damaged");
+        Waiting.waitUntil("the rebuild", () -> Files.exists(nodeCopy) || Files.exists(replicaCopy));
+        assertThat(nodeCopy).doesNotExist();
+        Waiting.waitUntil(
+            "the rebuilt replica is verified",
+            () -> {
+              var state = cluster.getStatus().getReplica(replica.id()).state();
+              return state != null && state.replication().verified();
+            });
+      }
+    }
+  }
+
+  @Test
+  void replicasThatContradictARevertedMajorityKeepItsLostWrite(@TempDir Path backup)
+      throws IOException, SQLException {
+    try (TestCluster cluster = TestCluster.start(1)) {
+      List<ReplicaSpec> replicas = cluster.getConfig().getReplicas(0);
+      List<ReplicaSpec> intact = replicas.subList(0, 2);
+      String[] intactIds = getNodeIds(intact);
+      String[] revertedIds = getNodeIds(replicas.subList(2, 5));
+      List<Path> directories = new ArrayList<>();
+      for (String id : revertedIds) {
+        DataDirectory directory = new DataDirectory(cluster.getConfig(), id);
+        directories.add(directory.getPath().resolve("state"));
+        directories.add(directory.createRollbackRecordDirectory());
+      }
+      try (Connection connection = cluster.connect("a")) {
+        execute(connection, "CREATE TABLE t (id INT PRIMARY KEY)");
+        // After an election, the reverted replicas could use its term again, and hide the conflict.
+        long term;
+        do {
+          term = getTerm(cluster);
+          for (int slot = 0; slot < directories.size(); slot += 2) {
+            cluster.pause(revertedIds[slot / 2]);
+            replaceTree(directories.get(slot + 1), backup.resolve("copy-" + (slot + 1)));
+            replaceTree(directories.get(slot), backup.resolve("copy-" + slot));
+            cluster.resume(revertedIds[slot / 2]);
+            cluster.waitUntilServing();
+          }
+          execute(connection, "REPLACE INTO t VALUES (7)");
+          waitUntilApplied(cluster, intact);
+        } while (getTerm(cluster) != term);
+      }
+
+      cluster.pause(intactIds);
+      cluster.kill(revertedIds);
+      for (int slot = 0; slot < directories.size(); slot++) {
+        replaceTree(backup.resolve("copy-" + slot), directories.get(slot));
+      }
+      cluster.startStopped();
+      Waiting.waitUntil("a new primary", () -> cluster.getStatus().findPrimary(0) != null);
+      cluster.resume(intactIds);
+      List<Path> markers =
+          intact.stream()
+              .map(replica -> cluster.getEngineDirectory(replica.id()).resolve("CONFLICT"))
+              .toList();
+      Waiting.waitUntil("both replicas stop", () -> markers.stream().allMatch(Files::exists));
+      cluster.kill(intactIds);
+      cluster.startStopped();
+      assertThat(intact)
+          .allMatch(spec -> cluster.getStatus().getReplica(spec.id()).state() == null);
+
+      // The runbook's steps that continue from the intact replicas.
+      cluster.kill(getNodeIds(replicas));
+      Stream.of(revertedIds).forEach(cluster::wipe);
+      markers.forEach(DurableFiles::deleteTree);
+      cluster.startStopped();
+      cluster
+          .runCommand("cluster", "force-recovery", "--shard", "0", "--accept-data-loss")
+          .requireSuccess();
+      cluster.waitUntilServing();
+      try (Connection connection = cluster.connect("a")) {
+        assertThat(queryRows(connection, "SELECT id FROM t")).containsExactly("7");
+      }
+    }
+  }
+
+  private static long getTerm(TestCluster cluster) {
+    cluster.waitUntilServing();
+    return cluster.getStatus().findPrimary(0).state().replication().term();
+  }
+
+  private static void waitUntilApplied(TestCluster cluster, List<ReplicaSpec> replicas) {
+    long index = cluster.getStatus().findPrimary(0).state().replication().committedIndex();
+    for (ReplicaSpec replica : replicas) {
+      Waiting.waitUntil(
+          "the write is applied",
+          () -> cluster.getStatus().getReplica(replica.id()).state().appliedIndex() > index);
+    }
+  }
+
+  private static String[] getNodeIds(List<ReplicaSpec> replicas) {
+    return replicas.stream().map(ReplicaSpec::nodeId).toArray(String[]::new);
+  }
+
+  private static void replaceTree(Path source, Path target) throws IOException {
+    DurableFiles.deleteTree(target);
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Files.copy(
+            path, target.resolve(source.relativize(path)), StandardCopyOption.COPY_ATTRIBUTES);
+      }
+    }
+  }
+}

@@ -1,0 +1,11 @@
+# L1: A short or traceless revert leaves a replica verified
+
+Verdict: open. Test: `UndetectableFaultTest.brieflyRevertedReplicaLosesNoWrite`
+
+Found by a model, by reading. A machine is reverted with its memory after it has acknowledged a write. The other two holders fail, and it elects a primary with the two lagging replicas.
+
+**Why no fix exists.** The reverted process has the memory, disk and clocks of one that was briefly slow, and the two peers that it reaches never saw its later state.
+All three have the same inputs in both histories. In the other one they are three verified replicas after a site loss, and must elect. A lower tolerance than 1 s only moves the limit, since a revert
+can be shorter than a round trip. Detection takes a counter outside the machine.
+
+Known issue: If a machine is reverted with its memory by under 1 s, or so that no clock and no reachable peer shows it, and the other holders of a write then fail, that acknowledged write is lost. Reboot a reverted machine instead of resuming it.

@@ -1,0 +1,12 @@
+# W1: A step back of the wall clock hides a suspension
+
+Verdict: open. Test: `UndetectableFaultTest.leaseEndsInASuspensionDuringWhichTheWallClockIsSetBack`
+
+Found by the simulator, in 3 of about 3,700 seeds: a resumed machine kept its lease and its freshness proofs.
+
+**Why no fix exists.** The monotonic clock stood still, the step cancels the advance of the wall clock, and no current message has arrived. The process has exactly the inputs of one that was not
+suspended, which must serve reads without a round trip to another site. Only a quorum round trip for each read, and no cache, would detect it.
+
+**The simulator (T2).** Random runs undo a step back during a suspension. That hides this bug, and stays, since those seeds can only fail. The test above replaces them.
+
+Known issue: If a machine's wall clock is set back while it is suspended, it can answer with stale rows after it resumes, until a current message arrives. Restart its processes instead of resuming them.

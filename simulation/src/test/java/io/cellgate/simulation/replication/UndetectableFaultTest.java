@@ -1,0 +1,168 @@
+package io.cellgate.simulation.replication;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.replication.EntryId;
+import io.cellgate.simulation.replication.SimulatedReplica.Backup;
+import io.cellgate.simulation.replication.SimulatedReplica.MachineSnapshot;
+import io.cellgate.simulation.runtime.InvariantViolation;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * Open bugs in which the reachable replicas cannot tell two histories apart. Each journal file
+ * gives the argument. Only {@link #requirePromise} fails in the expected way.
+ */
+final class UndetectableFaultTest {
+  private final SimulatedShard shard = SimulatedShard.create();
+
+  private static final class BrokenPromiseException extends RuntimeException {
+    BrokenPromiseException(String message) {
+      super(message);
+    }
+  }
+
+  private static void requirePromise(boolean holds, String promise) {
+    if (!holds) {
+      throw new BrokenPromiseException("expected that " + promise);
+    }
+  }
+
+  private EntryId commitEntry() {
+    EntryId entry = shard.write(shard.getReplica(0), 100);
+    shard.waitUntil("the commit", () -> shard.invariants.isCommitted(entry));
+    return entry;
+  }
+
+  private void requireNoPrimaryLacksACommit() {
+    try {
+      shard.runFor(10_000);
+    } catch (InvariantViolation violation) {
+      assertThat(violation).hasMessageContaining("PrimaryIsComplete");
+      requirePromise(false, "every primary has the acknowledged write");
+    }
+  }
+
+  /** Restarts {@code replica} from {@code snapshot}, with both clocks set back to match. */
+  private static void revertWithClocks(SimulatedReplica replica, MachineSnapshot snapshot) {
+    replica.machine.rewindClock(replica.revertTo(snapshot), /* keepsWallClock= */ false);
+    replica.start();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "L1: a revert of under 1 s leaves the replica verified",
+      withExceptions = BrokenPromiseException.class)
+  void brieflyRevertedReplicaLosesNoWrite() {
+    shard.getReplicas(3, 4).forEach(SimulatedReplica::kill);
+    shard.runFor(100);
+    MachineSnapshot snapshot = shard.getReplica(2).createMachineSnapshot();
+    commitEntry();
+    shard.getReplicas(0, 1).forEach(SimulatedReplica::kill);
+    revertWithClocks(shard.getReplica(2), snapshot);
+    shard.getReplicas(3, 4).forEach(SimulatedReplica::start);
+    requireNoPrimaryLacksACommit();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "L2: a write that only three restored replicas held has no copy",
+      withExceptions = BrokenPromiseException.class)
+  void threeRestoredDisksLoseNoWrite() {
+    shard.getReplicas(3, 4).forEach(SimulatedReplica::kill);
+    shard.runFor(100);
+    List<Backup> backups =
+        shard.getReplicas(0, 1, 2).stream().map(SimulatedReplica::createBackup).toList();
+    shard.runFor(3000);
+    commitEntry();
+    for (int index = 0; index < 3; index++) {
+      shard.getReplica(index).restore(backups.get(index));
+    }
+    shard.replicas.forEach(SimulatedReplica::start);
+    requireNoPrimaryLacksACommit();
+  }
+
+  /**
+   * The revert of the disk and tmpfs alone is what the first machine finds when the node returns.
+   */
+  @Test
+  @ExpectedToFail(
+      value = "L3: the first machine's record verifies a disk that another machine has superseded",
+      withExceptions = BrokenPromiseException.class)
+  void nodeThatRanOnAnotherMachineLosesNoWrite() {
+    SimulatedReplica moved = shard.getReplica(2);
+    shard.getReplicas(2, 3, 4).forEach(SimulatedReplica::kill);
+    MachineSnapshot firstMachine = moved.createMachineSnapshot();
+    moved.removeRollbackRecord();
+    shard.getReplicas(2, 3, 4).forEach(SimulatedReplica::start);
+    shard.waitUntilHealthy();
+    shard.waitUntil("the failback", () -> shard.getPrimaryIndex() == 0);
+    shard.getReplicas(3, 4).forEach(SimulatedReplica::kill);
+    shard.runFor(3000);
+    commitEntry();
+    shard.getReplicas(0, 1).forEach(SimulatedReplica::kill);
+    moved.revertTo(firstMachine);
+    shard.getReplicas(2, 3, 4).forEach(SimulatedReplica::start);
+    requireNoPrimaryLacksACommit();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "W1: a step back of the wall clock cancels the evidence of a suspension",
+      withExceptions = BrokenPromiseException.class)
+  void leaseEndsInASuspensionDuringWhichTheWallClockIsSetBack() {
+    SimulatedReplica primary = shard.getReplica(0);
+    long suspendTime = shard.scheduler.getTime();
+    Cancellable suspension = suspendUntilReplaced(primary, /* keepsWallClock= */ true);
+    suspension.cancel();
+    // The machine has run no task yet, so to it the step is part of the suspension.
+    primary.machine.stepWallClock(
+        suspendTime - shard.scheduler.getTime() - SECONDS.toNanos(1) / 10);
+    requirePromise(!primary.log.hasLease(), "a replaced primary has no lease");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "W2: no clock of a resumed machine shows the suspension until it is corrected",
+      withExceptions = BrokenPromiseException.class)
+  void leaseEndsInASuspensionThatStopsBothClocks() {
+    SimulatedReplica primary = shard.getReplica(0);
+    suspendUntilReplaced(primary, /* keepsWallClock= */ false).cancel();
+    requirePromise(!primary.log.hasLease(), "a replaced primary has no lease");
+  }
+
+  private Cancellable suspendUntilReplaced(SimulatedReplica primary, boolean keepsWallClock) {
+    shard.isolate(List.of(primary));
+    Cancellable suspension = primary.machine.suspend(keepsWallClock);
+    shard.waitUntil("another primary", () -> shard.getPrimaryIndex() > 0);
+    return suspension;
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "B2: a rebooted replica may have an old disk, so it does not count",
+      withExceptions = BrokenPromiseException.class)
+  void shardSurvivesARebootWhileASiteIsDown() {
+    shard.getReplicas(0, 1, 2).forEach(SimulatedReplica::powerOff);
+    shard.getReplica(2).start();
+    requirePrimaryWithin30Seconds();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "B3: two of four rebooted replicas may have old disks",
+      withExceptions = BrokenPromiseException.class)
+  void shardSurvivesAPowerLossAfterWhichOneHostStaysDown() {
+    shard.replicas.forEach(SimulatedReplica::powerOff);
+    shard.getReplicas(0, 1, 2, 3).forEach(SimulatedReplica::start);
+    requirePrimaryWithin30Seconds();
+  }
+
+  private void requirePrimaryWithin30Seconds() {
+    shard.runFor(30_000);
+    requirePromise(shard.getPrimaryIndex() >= 0, "the shard has a primary within 30 s");
+  }
+}
