@@ -10,6 +10,7 @@ import io.cellgate.sql.program.Projection;
 import io.cellgate.sql.type.Row;
 import io.cellgate.sql.type.ValueBudget;
 import io.cellgate.sql.type.Values;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,7 @@ final class GroupMerge implements RowSource {
   private long stepCount;
 
   private boolean inputFinished;
+  private byte @Nullable [] lowestScanKey;
 
   GroupMerge(
       RowSource input,
@@ -81,6 +83,11 @@ final class GroupMerge implements RowSource {
     return inputFinished && !isPaused();
   }
 
+  /** Returns the sort key of the row that decides a locking MIN or MAX, if there is one. */
+  byte @Nullable [] getLowestScanKey() {
+    return lowestScanKey;
+  }
+
   /** Returns whether no row follows until the event loop has run its other tasks. */
   boolean isPaused() {
     return stepCount >= ValueBudget.PAGE_STEPS;
@@ -96,6 +103,11 @@ final class GroupMerge implements RowSource {
       EncodedRow partialGroup = input.pollRow();
       if (partialGroup != null) {
         groups.mergePartialGroup(partialGroup);
+        if (query.program().mergesByKey()
+            && (lowestScanKey == null
+                || Arrays.compareUnsigned(partialGroup.distinctKey(), lowestScanKey) < 0)) {
+          lowestScanKey = partialGroup.distinctKey();
+        }
         countMemory();
       } else if (!input.isFinished()) {
         return false;

@@ -36,7 +36,7 @@ final class QueryCursor {
   private long rowIndex;
   private boolean finished;
 
-  /** The sort key of the row that reached the limit, if shards must release locks beyond it. */
+  /** The sort key of the last row that the result needs, if shards must release locks beyond it. */
   private byte @Nullable [] lastLockedKey;
 
   /** {@code endsStatement} is false if the rows are the input of a write, not a client's result. */
@@ -81,6 +81,9 @@ final class QueryCursor {
       if (rowIndex == endIndex && query.program().mergesByKey()) {
         lastLockedKey = row.sortKey();
       }
+    }
+    if (groups != null) {
+      lastLockedKey = groups.getLowestScanKey();
     }
     // An autocommit statement is about to release all its locks.
     if (lastLockedKey == null || streams.size() == 1 || execution.context.commit()) {

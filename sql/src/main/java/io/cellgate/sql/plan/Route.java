@@ -1,6 +1,8 @@
 package io.cellgate.sql.plan;
 
 import io.cellgate.sql.expression.BoundExpression;
+import io.cellgate.sql.expression.Constant;
+import io.cellgate.sql.expression.ConstantFolding;
 import io.cellgate.sql.program.AccessPath;
 import io.cellgate.sql.program.KeySpan;
 import io.cellgate.sql.schema.KeyBounds;
@@ -8,6 +10,7 @@ import io.cellgate.sql.schema.ShardHash;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Row;
 import io.cellgate.sql.type.SqlType;
+import io.cellgate.sql.type.Values;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -20,9 +23,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param shardKeyValues null if the conditions do not restrict the shard key, or if every span of
  *     {@code path} already determines it
+ * @param constantCondition has no columns, and is true if any row matches
  */
 public record Route(
-    TableDefinition table, AccessPath path, @Nullable ShardKeyValues shardKeyValues) {
+    TableDefinition table,
+    AccessPath path,
+    @Nullable ShardKeyValues shardKeyValues,
+    @Nullable BoundExpression constantCondition) {
   /** Every row of the result has one of {@code values} in a shard key of type {@code type}. */
   public record ShardKeyValues(SqlType type, List<BoundExpression> values) {}
 
@@ -33,8 +40,14 @@ public record Route(
   /** Returns, for each shard that can have a matching row, its spans in scan order. */
   public NavigableMap<Integer, List<KeySpan>> computeSpans(
       @Nullable Object[] parameters, int shardCount) {
-    BitSet shards = findShards(parameters, shardCount);
     NavigableMap<Integer, List<KeySpan>> spansByShard = new TreeMap<>();
+    // A condition with a warning or an error does not fold, and is left to the scan.
+    if (constantCondition != null
+        && ConstantFolding.fold(constantCondition, parameters) instanceof Constant constant
+        && !Values.isTrue(constant.value())) {
+      return spansByShard;
+    }
+    BitSet shards = findShards(parameters, shardCount);
     List<KeySpan> commonSpans = new ArrayList<>();
     path.computeSpans(
         table,

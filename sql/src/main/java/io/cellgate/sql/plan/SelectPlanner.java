@@ -153,13 +153,13 @@ final class SelectPlanner {
       @Nullable BoundExpression groupFilter,
       Projection projection) {
     List<TableScan> scans = LockPlanner.addLocking(join.scans(), select.lock(), from);
+    // Without LIMIT, sql_select_limit can end the query early.
     boolean mergesByKey =
         scans.size() == 1
             && scans.getFirst().locking() != null
-            && select.limit() != null
-            && rowOutput instanceof Projection
-            && projection.sorted()
-            && !projection.distinct()
+            && (rowOutput instanceof Aggregation aggregation
+                ? aggregation.firstRowOnly()
+                : projection.sorted())
             && !ShardRouting.isSingleShard(route, scans.getFirst());
     SelectProgram program = new SelectProgram(scans, mergesByKey, rowOutput);
     return new Operation.Query(

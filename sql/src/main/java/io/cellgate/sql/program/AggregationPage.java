@@ -9,6 +9,7 @@ final class AggregationPage implements PageWriter {
   private final PageBudget budget;
   private final ByteWriter output;
   private final GroupTable groups;
+  private byte[] scanSortKey = EncodedRow.NO_KEY;
 
   AggregationPage(
       Aggregation aggregation, ScanArguments arguments, PageBudget budget, ByteWriter output) {
@@ -17,6 +18,11 @@ final class AggregationPage implements PageWriter {
     this.budget = budget;
     this.output = output;
     groups = new GroupTable(aggregation);
+  }
+
+  @Override
+  public void setSortKey(byte[] sortKey) {
+    scanSortKey = sortKey;
   }
 
   @Override
@@ -29,6 +35,6 @@ final class AggregationPage implements PageWriter {
 
   @Override
   public void finishPage() {
-    groups.writePartialGroups(output);
+    groups.writePartialGroups(scanSortKey, output);
   }
 }

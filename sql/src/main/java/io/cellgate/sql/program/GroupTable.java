@@ -55,15 +55,15 @@ public final class GroupTable {
     retainedBytes += group.getStateBytes();
   }
 
-  void writePartialGroups(ByteWriter output) {
+  /** {@code scanSortKey} travels as the distinct key, which a partial group does not need. */
+  void writePartialGroups(byte[] scanSortKey, ByteWriter output) {
     groups.forEach((key, group) -> {
       scratch.truncate(0);
       scratch.writeBytes(group.columnValues);
       for (Accumulator accumulator : group.accumulators) {
         accumulator.writeState(scratch);
       }
-      new EncodedRow(key, EncodedRow.NO_KEY, scratch.getBuffer(), 0, scratch.getSize())
-          .writeTo(output);
+      new EncodedRow(key, scanSortKey, scratch.getBuffer(), 0, scratch.getSize()).writeTo(output);
     });
   }
 

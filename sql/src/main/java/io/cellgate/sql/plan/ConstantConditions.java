@@ -1,0 +1,66 @@
+package io.cellgate.sql.plan;
+
+import io.cellgate.sql.expression.BoundExpression;
+import io.cellgate.sql.expression.Call;
+import io.cellgate.sql.expression.ColumnSlot;
+import io.cellgate.sql.expression.Constant;
+import io.cellgate.sql.expression.Operator;
+import io.cellgate.sql.type.SqlType;
+import io.cellgate.sql.type.Values;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the part of a filter that no row can change. If it is false, MySQL reads no row, and so
+ * takes neither a snapshot nor a lock.
+ */
+final class ConstantConditions {
+  private static final BoundExpression FALSE =
+      new Constant(Values.fromBoolean(false), SqlType.TRUTH_VALUE);
+
+  private ConstantConditions() {}
+
+  /** Returns a condition without columns that {@code conjuncts} imply, or null if there is none. */
+  static @Nullable BoundExpression findImplied(FromClause from, List<BoundExpression> conjuncts) {
+    List<BoundExpression> implied = findEachImplied(from, conjuncts);
+    return implied.isEmpty() ? null : new Call(Operator.AND, SqlType.TRUTH_VALUE, implied);
+  }
+
+  private static @Nullable BoundExpression findImplied(FromClause from, BoundExpression condition) {
+    if (condition.isConstant()) {
+      return condition;
+    }
+    if (!(condition instanceof Call call)) {
+      return null;
+    }
+    return switch (call.operator()) {
+      case AND -> findImplied(from, call.operands());
+      case OR -> {
+        List<BoundExpression> implied = findEachImplied(from, call.operands());
+        yield implied.size() < call.operands().size()
+            ? null
+            : new Call(Operator.OR, SqlType.TRUTH_VALUE, implied);
+      }
+      case IS_NULL -> isNeverNull(from, call.operands().getFirst()) ? FALSE : null;
+      default -> null;
+    };
+  }
+
+  private static List<BoundExpression> findEachImplied(
+      FromClause from, List<BoundExpression> conditions) {
+    return conditions.stream()
+        .map(condition -> findImplied(from, condition))
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  private static boolean isNeverNull(FromClause from, BoundExpression expression) {
+    if (!(expression instanceof ColumnSlot column)) {
+      return false;
+    }
+    BoundTable table = from.getTables().get(from.findTableIndex(column.slot()));
+    return !table.outer()
+        && !table.getDefinition().columns().get(column.slot() - table.firstSlot()).nullable();
+  }
+}

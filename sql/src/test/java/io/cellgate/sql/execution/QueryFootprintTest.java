@@ -1,0 +1,89 @@
+package io.cellgate.sql.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellgate.sql.program.PageLimits;
+import io.cellgate.sql.testing.MemoryCluster;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Statements take no snapshot, and keep no lock, that their result does not need. */
+class QueryFootprintTest {
+  private static final int SHARD_COUNT = 2;
+
+  private final TestDatabase database = new TestDatabase(SHARD_COUNT, new PageLimits(16, 1 << 20));
+  private final MemoryCluster cluster = database.cluster;
+
+  @BeforeEach
+  void loadRows() {
+    database.run("CREATE TABLE job (id INT PRIMARY KEY, state INT)");
+    database.run("CREATE TABLE result (id INT PRIMARY KEY)");
+    database.run(
+        "INSERT INTO job VALUES (1,0), (2,0), (3,0), (4,1), (5,1), (6,1), (7,1), (8,NULL)");
+    cluster.startRecording();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT * FROM job WHERE 1 = 0",
+        "SELECT * FROM job WHERE id = 1 AND NULL",
+        "SELECT COUNT(*) FROM job WHERE id IS NULL",
+        "SELECT * FROM job WHERE (state = 1 AND 1 = 0) OR id IS NULL",
+        "SELECT * FROM job JOIN result ON result.id = job.id AND 0",
+        "SELECT * FROM job WHERE 1 = 0 FOR UPDATE",
+        "UPDATE job SET state = 2 WHERE 1 = 0",
+        "DELETE FROM job WHERE 1 = 0 ORDER BY state LIMIT 1"
+      })
+  void impossibleConditionSendsNoRequest(String sql) {
+    database.run(sql, database.beginTransaction());
+    assertThat(cluster.getBatches()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "job WHERE 1 = 0; 0",
+        "job WHERE 1 = 1; 8",
+        "job WHERE state IS NULL; 1",
+        "job WHERE NOT (id IS NULL); 8",
+        "job WHERE 1 = 0 OR state = 0; 3",
+        "job WHERE (state = 1 AND 1 = 0) OR (state = 0 AND 1 = 1); 3",
+        "job LEFT JOIN result ON result.id = job.id WHERE result.id IS NULL; 8",
+        "job LEFT JOIN result ON result.id = job.id AND 1 = 0; 8"
+      })
+  void constantConditionKeepsMatchingRows(String source, String expectedCount) {
+    assertThat(database.run("SELECT COUNT(*) FROM " + source)).containsExactly(expectedCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "id FROM job ORDER BY id; 1",
+        "DISTINCT id FROM job ORDER BY id LIMIT 1; 1",
+        "MIN(id) FROM job; 1",
+        "MAX(id) FROM job WHERE state = 1; 7"
+      })
+  void shardsUnlockTheSameSurplusAsForALimit(String query, int expectedId) {
+    String order = query.startsWith("MAX") ? "WHERE state = 1 ORDER BY id DESC" : "ORDER BY id";
+    List<byte[]> expectedRanges = runLockingQuery("id FROM job " + order + " LIMIT 1", expectedId);
+    database.selectLimit = 1;
+
+    assertThat(runLockingQuery(query, expectedId)).containsExactlyElementsOf(expectedRanges);
+  }
+
+  /** Returns the encoded range that each shard unlocks. */
+  private List<byte[]> runLockingQuery(String query, int expectedId) {
+    var transaction = database.beginTransaction();
+    assertThat(database.run("SELECT " + query + " FOR UPDATE", transaction))
+        .containsExactly(String.valueOf(expectedId));
+    transaction.close();
+    assertThat(cluster.getOperations().getLast()).isEqualTo("unlockSurplus");
+    return cluster.getBatches().getLast().stream().map(request -> request.arguments()).toList();
+  }
+}
