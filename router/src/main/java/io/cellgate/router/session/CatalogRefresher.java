@@ -7,6 +7,7 @@ import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.sql.catalog.CatalogCache;
 import io.cellgate.sql.catalog.DdlExecutor;
+import io.cellgate.sql.catalog.UniqueIndexRebuilder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,6 +21,7 @@ final class CatalogRefresher {
   private final EventLoop loop;
   private final Cluster cluster;
   private final CatalogCache catalogs;
+  private final UniqueIndexRebuilder rebuilder;
   private boolean isRepairNeeded;
   private boolean isRepairing;
   private volatile boolean isStopped;
@@ -28,6 +30,7 @@ final class CatalogRefresher {
     this.loop = loop;
     this.cluster = cluster;
     this.catalogs = catalogs;
+    this.rebuilder = new UniqueIndexRebuilder(cluster, loop, catalogs);
   }
 
   void start() {
@@ -50,6 +53,7 @@ final class CatalogRefresher {
       return;
     }
     repairCatalog();
+    rebuilder.startOverdueRebuilds();
     catalogs.refreshFromReplicas(
         cluster,
         loop,

@@ -196,6 +196,10 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
         interruption != null && failure.hasCode(ClusterError.INTERRUPTED) ? interruption : failure;
     boolean isRestartable =
         usesShards && transaction.failStatement(error, hasSentRows, isSessionClosed);
+    if (usesShards && !isRestartable && CatalogChecks.isStatementError(error)) {
+      // An error such as a duplicate key is a result of these table versions.
+      catalogChecks.recordUsedTables(requireNonNull(plan));
+    }
     if (hasSentRows || attemptCount >= MAX_ATTEMPTS || transaction.isLost()) {
       sendError(error);
     } else if ((isRestartable && error.hasCode(ClusterError.CONFLICT))

@@ -159,6 +159,15 @@ class CatalogChecksTest extends SessionFixture {
     execute(other, "ROLLBACK", "SELECT COUNT(*) FROM stock");
   }
 
+  @Test
+  void statementThatFailsOnARowHasUsedItsTable() throws SQLException {
+    execute(other, "SET TRANSACTION ISOLATION LEVEL READ COMMITTED", "BEGIN");
+    assertFails(other, "INSERT INTO orders VALUES ('new', 1)", 1062);
+    execute(connection, "TRUNCATE orders");
+
+    assertFails(other, "SELECT * FROM orders LIMIT 0", 1412);
+  }
+
   private void addVoidOrder() throws SQLException {
     changeSchema(
         "ALTER TABLE orders MODIFY state ENUM('new', 'paid', 'void')",

@@ -177,6 +177,11 @@ final class ColumnBuilder {
     return this;
   }
 
+  ColumnBuilder setAbsentValue(@Nullable Object value) {
+    absentValue = value;
+    return this;
+  }
+
   ColumnDefinition build() {
     if (name.equalsIgnoreCase(RowIdColumn.DEFINITION.name())) {
       throw SqlError.INVALID_COLUMN_NAME.toException("The column name '" + name + "' is reserved");

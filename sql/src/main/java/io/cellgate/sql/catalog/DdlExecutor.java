@@ -58,6 +58,8 @@ public final class DdlExecutor {
       String currentUser,
       Callback<Long> callback) {
     DdlOperation operation = new DdlOperation(cluster, loop);
+    Function<CatalogEditor, StatementEditor> createEditor =
+        editor -> new StatementEditor(editor, currentDatabase, currentUser);
     Consumer<Commit<Optional<IndexBuild>>> onCommit =
         commit ->
             commit
@@ -68,16 +70,16 @@ public final class DdlExecutor {
                             operation,
                             build,
                             commit.position(),
-                            explainFailure(statement, callback)),
+                            editor ->
+                                createEditor.apply(editor).completeStatement(statement, build),
+                            callback),
                     () -> callback.onSuccess(commit.position()));
     Consumer<Consumer<DatabaseException>> applyStatement =
         onFailure ->
             changeCatalog(
                 operation,
                 RETRYABLE_ERRORS,
-                editor ->
-                    new StatementEditor(editor, currentDatabase, currentUser)
-                        .applyStatement(statement),
+                editor -> createEditor.apply(editor).applyStatement(statement),
                 Callback.of(onCommit, onFailure));
     applyStatement.accept(error -> {
       if (error.hasCode(ClusterError.SCHEMA_CHANGED)) {
@@ -98,7 +100,7 @@ public final class DdlExecutor {
     Consumer<CatalogRepair.Result> onRepaired =
         result -> {
           Catalog catalog = cache.publishCatalog(result.catalog());
-          result.builds().forEach(build -> rebuildIndexes(build, catalog.getPosition()));
+          result.builds().forEach(build -> rebuildIndexes(build, catalog.getPosition(), () -> {}));
           callback.onSuccess(catalog);
         };
     new DdlOperation(cluster, loop)
@@ -113,52 +115,49 @@ public final class DdlExecutor {
   }
 
   /** An index that fails stays unreadable, so that SHOW INDEX tells the operator about it. */
-  private void rebuildIndexes(IndexBuild build, long position) {
+  void rebuildIndexes(IndexBuild build, long position, Runnable onCompletion) {
     List<String> names = build.indexes().stream().map(IndexDefinition::name).toList();
     completeIndexes(
         new DdlOperation(cluster, loop),
         build,
         position,
+        editor -> editor.completeBuild(build),
         Callback.of(
-            _ -> LOGGER.info("Rebuilt indexes {} of table id {}", names, build.tableId()),
-            error ->
-                LOGGER.error(
-                    "Cannot rebuild indexes {} of table id {}; create them again: {}",
-                    names,
-                    build.tableId(),
-                    error.getMessage())));
-  }
-
-  /** Unlike in MySQL, a failed build does not undo the other clauses, so its error must say so. */
-  private static Callback<Long> explainFailure(DdlStatement statement, Callback<Long> callback) {
-    if (statement instanceof DdlStatement.AlterTable alter
-        && !alter.alterations().stream().allMatch(DdlStatement.AddKey.class::isInstance)) {
-      return Callback.of(
-          callback::onSuccess,
-          error ->
-              callback.onFailure(
-                  (error.hasCode(ClusterError.INTERRUPTED)
-                          ? ClusterError.INTERRUPTED
-                          : ClusterError.OUTCOME_UNKNOWN)
-                      .toException(
-                          "ALTER TABLE was applied except for its new indexes, whose build failed with error %d: %s"
-                              .formatted(error.getCode(), error.getMessage()))));
-    }
-    return callback;
+            _ -> {
+              LOGGER.info("Rebuilt indexes {} of table id {}", names, build.tableId());
+              onCompletion.run();
+            },
+            error -> {
+              LOGGER.error(
+                  "Cannot rebuild indexes {} of table id {}; create them again: {}",
+                  names,
+                  build.tableId(),
+                  error.getMessage());
+              onCompletion.run();
+            }));
   }
 
   private void buildIndexes(
-      DdlOperation operation, IndexBuild build, long position, Callback<Long> callback) {
+      DdlOperation operation,
+      IndexBuild build,
+      long position,
+      Function<CatalogEditor, IndexBuild> completeBuild,
+      Callback<Long> callback) {
     completeIndexes(
         operation,
         build,
         position,
+        completeBuild,
         Callback.of(
             callback::onSuccess, error -> dropIndexes(build, () -> callback.onFailure(error))));
   }
 
   private void completeIndexes(
-      DdlOperation operation, IndexBuild build, long position, Callback<Long> callback) {
+      DdlOperation operation,
+      IndexBuild build,
+      long position,
+      Function<CatalogEditor, IndexBuild> completeBuild,
+      Callback<Long> callback) {
     int dataLossCount = cache.getDataLossCount();
     Function<CatalogEditor, IndexBuild> markReadable =
         editor -> {
@@ -166,7 +165,7 @@ public final class DdlExecutor {
             throw ClusterError.INTERRUPTED.toException(
                 "A forced recovery may have discarded entries of the new index; repeat the statement");
           }
-          return editor.completeBuild(build);
+          return completeBuild.apply(editor);
         };
     Consumer<Long> complete =
         backfillPosition ->

@@ -132,6 +132,42 @@ final class StatementEditor {
       return Optional.empty();
     }
     CatalogTable table = getTable(alter.table());
+    TableBuilder builder = applyClauses(alter, table);
+    CatalogTable altered = builder.build(editor.getGeneration());
+    boolean isStaged = hasOtherClauses(alter) && !altered.findIndexesAddedTo(table).isEmpty();
+    editor.putTable(isStaged ? StagedIndexes.stageIndexes(table, altered) : builder);
+    return editor.findBuild(table);
+  }
+
+  /**
+   * Ends the {@code build} that {@link #applyStatement} returned for {@code statement}, and returns
+   * it.
+   */
+  IndexBuild completeStatement(DdlStatement statement, IndexBuild build) {
+    if (!(statement instanceof DdlStatement.AlterTable alter && hasOtherClauses(alter))) {
+      return editor.completeBuild(build);
+    }
+    CatalogTable staged = build.requireIndexes(objects.tables.get(build.tableId()));
+    if (staged.definition().indexes().stream()
+        .anyMatch(index -> build.includes(index) && index.readable())) {
+      return build; // An earlier attempt has committed.
+    }
+    if (!staged.equals(findTable(alter.table()))) {
+      throw StagedIndexes.createChangedError(staged);
+    }
+    CatalogTable table = StagedIndexes.removeIndexes(staged, build);
+    TableBuilder builder = applyClauses(alter, table);
+    StagedIndexes.adoptIndexes(builder, table, build);
+    editor.putTable(builder);
+    return build;
+  }
+
+  /** Returns whether {@code alter} does more than add keys. */
+  private static boolean hasOtherClauses(DdlStatement.AlterTable alter) {
+    return !alter.alterations().stream().allMatch(DdlStatement.AddKey.class::isInstance);
+  }
+
+  private TableBuilder applyClauses(DdlStatement.AlterTable alter, CatalogTable table) {
     TableBuilder builder = new TableBuilder(table);
     // As in MySQL, the order of the clauses is irrelevant: options apply to every column that the
     // statement defines, and a key can name a column that a later clause adds.
@@ -149,7 +185,8 @@ final class StatementEditor {
         case DdlStatement.AddKey add -> addedKeys.add(add);
         case DdlStatement.DropKey drop -> builder.dropKey(drop);
         case DdlStatement.RenameTo(TableName target) -> {
-          if (!table.equals(findTable(target))) {
+          CatalogTable existing = findTable(target);
+          if (existing == null || existing.definition().id() != table.definition().id()) {
             checkUnusedName(target);
           }
           builder.rename(resolveDatabase(target.database()), target.name());
@@ -158,15 +195,14 @@ final class StatementEditor {
       }
     }
 
-    // The other clauses commit before the backfill, so a duplicate could not undo them.
-    if (addedKeys.size() < alter.alterations().size()
+    // The check for duplicates during a build does not handle staged columns.
+    if (hasOtherClauses(alter)
         && addedKeys.stream().anyMatch(add -> add.key().kind() == DdlStatement.KeyKind.UNIQUE)) {
       throw SqlError.unsupported(
           "adding a unique key together with other changes; add it in its own ALTER TABLE");
     }
     addedKeys.forEach(add -> builder.addKey(add.key(), add.ifNotExists()));
-    editor.putTable(builder);
-    return editor.findBuild(table);
+    return builder;
   }
 
   /** Returns the last value that {@code alterations} give for each option. */

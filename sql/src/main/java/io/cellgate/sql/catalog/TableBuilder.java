@@ -12,6 +12,7 @@ import io.cellgate.sql.schema.ColumnDefinition;
 import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Collation;
+import io.cellgate.sql.type.Row;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -66,7 +67,8 @@ final class TableBuilder {
   static TableBuilder createEmptyCopy(CatalogTable source, long id) {
     TableBuilder builder = new TableBuilder(id, null, source.definition());
     builder.nextIndexId = source.nextIndexId();
-    builder.removeIndexes(index -> !index.readable());
+    builder.removeIndexes(index -> !index.isEstablished());
+    builder.markReadable(IndexDefinition::damaged);
     builder.sortIndexes();
     return builder;
   }
@@ -218,7 +220,13 @@ final class TableBuilder {
     indexes.replaceAll(index ->
         selector.test(index)
             ? new IndexDefinition(
-                nextIndexId++, index.name(), index.columns(), index.unique(), false, true)
+                nextIndexId++,
+                index.name(),
+                index.columns(),
+                index.unique(),
+                false,
+                true,
+                List.of())
             : index);
   }
 
@@ -227,6 +235,28 @@ final class TableBuilder {
         selector.test(index)
             ? new IndexDefinition(index.id(), index.name(), index.columns(), index.unique(), true)
             : index);
+  }
+
+  void appendIndex(IndexDefinition index) {
+    indexes.add(index);
+    nextIndexId = Math.max(nextIndexId, index.id() + 1);
+  }
+
+  /** Makes {@code added} readable, with the entries of the staged index {@code built}. */
+  void adoptEntries(IndexDefinition added, IndexDefinition built) {
+    indexes.set(
+        indexes.indexOf(added),
+        new IndexDefinition(built.id(), added.name(), added.columns(), added.unique(), true));
+    for (int part = 0; part < added.columns().size(); part++) {
+      int column = added.columns().get(part);
+      int builtColumn = built.columns().get(part);
+      if (builtColumn < 0) {
+        // A default such as the current time must be the value that was indexed.
+        Object indexedValue = built.readValue(Row.EMPTY, builtColumn);
+        columns.set(
+            column, new ColumnBuilder(columns.get(column)).setAbsentValue(indexedValue).build());
+      }
+    }
   }
 
   void removeIndexes(Predicate<IndexDefinition> selector) {
@@ -300,7 +330,9 @@ final class TableBuilder {
     for (int suffix = 1; ; suffix++) {
       String candidate = suffix == 1 ? baseName : baseName + "_" + suffix;
       IndexDefinition existing = findIndex(candidate);
-      if (existing == null || (isUnfinished(existing) && existing.columns().equals(keyColumns))) {
+      if (existing == null
+          || (isUnfinished(existing)
+              && (existing.columns().equals(keyColumns) || !existing.stagedColumns().isEmpty()))) {
         return candidate;
       }
     }

@@ -65,7 +65,7 @@ final class TableRules {
     }
     int stringBytes =
         index.columns().stream()
-            .mapToInt(column -> getKeyStringBytes(table.columns().get(column)))
+            .mapToInt(column -> getKeyStringBytes(index.getColumn(table, column)))
             .sum();
     if (stringBytes > MAX_KEY_STRING_BYTES) {
       throw SqlError.KEY_TOO_LONG.toException(

@@ -45,7 +45,7 @@ final class TableSizeLimits {
       }
       if (isNew
           && index.columns().stream()
-              .anyMatch(column -> countBytes(table.getColumnType(column)) == 0)) {
+              .anyMatch(column -> countBytes(index.getColumn(table, column).type()) == 0)) {
         throw SqlError.INVALID_KEY_COLUMN.toException(
             "Key '%s' cannot have a column of length 0".formatted(index.name()));
       }
@@ -68,7 +68,7 @@ final class TableSizeLimits {
 
   private static int countKeyBytes(TableDefinition table, IndexDefinition index) {
     return index.columns().stream()
-        .mapToInt(column -> countBytes(table.getColumnType(column)))
+        .mapToInt(column -> countBytes(index.getColumn(table, column).type()))
         .sum();
   }
 

@@ -37,7 +37,7 @@ final class CreateStatements {
                     .skip(RowIdColumn.getFirstVisibleColumn(table))
                     .map(column -> formatColumn(column, table.collation())),
                 RowIdColumn.getVisibleIndexes(table).stream()
-                    .filter(IndexDefinition::readable)
+                    .filter(IndexDefinition::isEstablished)
                     .map(index -> formatIndex(table, index)))
             .collect(Collectors.joining(",\n  "));
     StringBuilder text =

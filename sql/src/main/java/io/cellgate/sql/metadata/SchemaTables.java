@@ -116,7 +116,7 @@ final class SchemaTables {
     for (TableDefinition table : tables) {
       for (IndexDefinition index : RowIdColumn.getVisibleIndexes(table)) {
         for (int part = 0; part < index.columns().size(); part++) {
-          ColumnDefinition column = table.columns().get(index.columns().get(part));
+          ColumnDefinition column = index.getColumn(table, index.columns().get(part));
           result.addRow(
               CATALOG_NAME,
               table.database(),
@@ -215,7 +215,7 @@ final class SchemaTables {
 
   private static List<IndexDefinition> getUniqueKeys(TableDefinition table) {
     return RowIdColumn.getVisibleIndexes(table).stream()
-        .filter(index -> index.unique() && index.readable())
+        .filter(index -> index.unique() && index.isEstablished())
         .toList();
   }
 
@@ -239,7 +239,7 @@ final class SchemaTables {
     }
     // A unique key includes the shard key, which is in the primary key, so none is marked UNI.
     return table.indexes().stream()
-            .anyMatch(index -> index.readable() && index.columns().getFirst() == column)
+            .anyMatch(index -> index.isEstablished() && index.columns().getFirst() == column)
         ? "MUL"
         : "";
   }

@@ -141,9 +141,9 @@ public final class Keys {
       ByteWriter writer, TableDefinition table, IndexDefinition index, Row row) {
     boolean hasNull = false;
     for (int column : index.columns()) {
-      Object value = row.getValue(column);
+      Object value = index.readValue(row, column);
       hasNull |= value == null;
-      appendValue(writer, table.getColumnType(column), value);
+      appendValue(writer, index.getColumn(table, column).type(), value);
     }
     return hasNull;
   }

@@ -27,6 +27,9 @@ public record TableDefinition(
   /** Format 1 has no shard hash version, and implies hash version 1. */
   private static final int FORMAT_VERSION = 2;
 
+  /** Written only while an index has staged columns. */
+  private static final int STAGED_FORMAT_VERSION = 3;
+
   public TableDefinition {
     columns = List.copyOf(columns);
     indexes = List.copyOf(indexes);
@@ -61,7 +64,10 @@ public record TableDefinition(
   }
 
   public void writeTo(ByteWriter writer) {
-    writer.writeByte(FORMAT_VERSION).writeByte(ShardHash.VERSION);
+    boolean isStaged = indexes.stream().anyMatch(index -> !index.stagedColumns().isEmpty());
+    writer
+        .writeByte(isStaged ? STAGED_FORMAT_VERSION : FORMAT_VERSION)
+        .writeByte(ShardHash.VERSION);
     writer.writeVarLong(id).writeString(database).writeString(name);
     writer.writeList(columns, ColumnDefinition::writeTo);
     writer.writeList(indexes, IndexDefinition::writeTo);
@@ -70,7 +76,7 @@ public record TableDefinition(
 
   public static TableDefinition readFrom(ByteReader reader) {
     int version = reader.readByte();
-    if (version < 1 || version > FORMAT_VERSION) {
+    if (version < 1 || version > STAGED_FORMAT_VERSION) {
       throw ClusterError.INTERNAL.toException("Unknown table definition format " + version);
     }
     int hashVersion = version == 1 ? 1 : reader.readByte();

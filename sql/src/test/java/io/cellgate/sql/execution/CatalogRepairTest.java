@@ -1,11 +1,13 @@
 package io.cellgate.sql.execution;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.DdlExecutor;
+import io.cellgate.sql.catalog.UniqueIndexRebuilder;
 import io.cellgate.sql.program.PageLimits;
 import java.util.List;
 import java.util.NavigableMap;
@@ -15,6 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Shards that lose DDL, as in a forced recovery. */
@@ -72,6 +75,64 @@ class CatalogRepairTest {
 
   @Test
   void uniqueIndexRefusesNewKeysUntilItIsRebuilt() {
+    damageUniqueIndexWithDuplicates();
+
+    assertThatThrownBy(() -> database.run("INSERT IGNORE INTO u VALUES (1, 3, 7)"))
+        .hasMessageContaining("'by_code' lost entries");
+    database.run("DELETE FROM u WHERE id = 2");
+    database.run("CREATE UNIQUE INDEX by_code ON u (owner, code)");
+    assertThatThrownBy(() -> database.run("INSERT INTO u VALUES (1, 3, 7)"))
+        .hasMessageContaining("Duplicate entry");
+  }
+
+  @Test
+  void failedRebuildOfUniqueIndexIsRepeated() {
+    damageUniqueIndexWithDuplicates();
+    var rebuilder =
+        new UniqueIndexRebuilder(database.cluster, database.loop, database.catalogCache);
+    runRebuilder(rebuilder, 100);
+    assertThatThrownBy(() -> database.run("INSERT INTO u VALUES (1, 3, 8)"))
+        .hasMessageContaining("'by_code' lost entries");
+
+    database.run("DELETE FROM u WHERE id = 2");
+    runRebuilder(rebuilder, 200);
+
+    database.run("INSERT INTO u VALUES (1, 3, 8)");
+    assertThatThrownBy(() -> database.run("INSERT INTO u VALUES (1, 4, 7)"))
+        .hasMessageContaining("Duplicate entry");
+    database.assertStorageIsConsistent();
+  }
+
+  @Test
+  void damagedIndexStaysInTheTableDefinition() {
+    damageUniqueIndexWithDuplicates();
+
+    assertThat(database.run("SHOW CREATE TABLE u").getFirst()).contains("UNIQUE KEY `by_code`");
+    assertThat(
+            database.run(
+                "SELECT CONSTRAINT_NAME FROM information_schema.TABLE_CONSTRAINTS WHERE TABLE_NAME = 'u'"))
+        .contains("by_code");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"TRUNCATE u, u", "CREATE TABLE copy LIKE u, copy"})
+  void emptyCopyEnforcesDamagedUniqueIndex(String statement, String table) {
+    damageUniqueIndexWithDuplicates();
+    database.run(statement);
+
+    assertThatThrownBy(() -> database.run("INSERT INTO " + table + " VALUES (1, 1, 7), (1, 2, 7)"))
+        .hasMessageContaining("Duplicate entry");
+  }
+
+  private void runRebuilder(UniqueIndexRebuilder rebuilder, int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      rebuilder.startOverdueRebuilds();
+      while (database.loop.runNextTask()) {}
+      database.loop.advanceTime(SECONDS.toNanos(1));
+    }
+  }
+
+  private void damageUniqueIndexWithDuplicates() {
     database.run("CREATE TABLE u (owner INT, id INT, code INT, PRIMARY KEY (owner, id))");
     IntStream.range(0, 30)
         .forEach(owner ->
@@ -82,13 +143,6 @@ class CatalogRepairTest {
     revertShard(1);
 
     repairCatalog();
-
-    assertThatThrownBy(() -> database.run("INSERT IGNORE INTO u VALUES (1, 3, 7)"))
-        .hasMessageContaining("'by_code' lost entries");
-    database.run("DELETE FROM u WHERE id = 2");
-    database.run("CREATE UNIQUE INDEX by_code ON u (owner, code)");
-    assertThatThrownBy(() -> database.run("INSERT INTO u VALUES (1, 3, 7)"))
-        .hasMessageContaining("Duplicate entry");
   }
 
   @Test

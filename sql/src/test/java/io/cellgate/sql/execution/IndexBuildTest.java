@@ -193,13 +193,100 @@ class IndexBuildTest {
   }
 
   @Test
-  void reportsThatOtherClausesOutliveFailedBuild() {
-    Cancellable statement = startDdl("ALTER TABLE t ADD extra INT, ADD INDEX i (extra)");
+  void appliesNoClauseOfCancelledStatement() {
+    List<String> definition = database.run("SHOW CREATE TABLE t");
+    Cancellable statement =
+        startDdl("ALTER TABLE t ADD extra INT, ADD INDEX i (extra), COMMENT 'new'");
     database.loop.runUntil(() -> !getIndexStates().isEmpty());
+    assertThat(database.run("SHOW CREATE TABLE t")).isEqualTo(definition);
+    assertThat(database.run("SHOW INDEX FROM t").getLast()).contains("extra", "NO");
     statement.cancel();
     finishDdl();
 
-    assertThat(outcome.exceptionNow()).hasMessageContaining("applied except for its new indexes");
+    assertThat(((DatabaseException) outcome.exceptionNow()).getCode()).isEqualTo(1317);
+    assertThat(database.run("SHOW CREATE TABLE t")).isEqualTo(definition);
+    assertThat(getIndexStates()).isEmpty();
+  }
+
+  @Test
+  void keepsDroppedIndexUntilItsReplacementIsComplete() {
+    database.run("CREATE UNIQUE INDEX i ON t (tenant, code)");
+    startDdl("ALTER TABLE t DROP KEY i, ADD KEY i (code)");
+    database.loop.runUntil(() -> getIndexStates().contains("i write-only"));
+    assertThatThrownBy(() -> database.run("INSERT INTO t VALUES (0, -1, 0)"))
+        .hasMessage("Duplicate entry '0-0' for key 't.i'");
+    finishDdl();
+
+    database.run("INSERT INTO t VALUES (0, -1, 0)");
+    assertThat(getIndexStates()).containsExactly("i readable");
+    database.assertStorageIsConsistent();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DATETIME(6) DEFAULT CURRENT_TIMESTAMP(6)",
+        "VARBINARY(4) DEFAULT 'x'",
+        "ENUM('a', 'b') NOT NULL",
+        "INT"
+      })
+  void indexesAddedColumnOfRowsThatArriveDuringBuild(String type) {
+    startDdl("ALTER TABLE t ADD added " + type + ", ADD INDEX i (added, code)");
+    database.loop.runUntil(() -> !getIndexStates().isEmpty());
+    database.run("ALTER TABLE t ADD other INT");
+    database.run("INSERT INTO t VALUES (0, -1, -1, 5)");
+    database.run("UPDATE t SET code = -2 WHERE tenant = 1 AND id = 1");
+    finishDdl();
+
+    assertThat(getIndexStates()).containsExactly("i readable");
+    assertThat(database.run("SELECT COUNT(*) FROM t FORCE INDEX (i) GROUP BY added"))
+        .containsExactly(Integer.toString(ROW_COUNT + 1));
+    database.assertStorageIsConsistent();
+  }
+
+  @Test
+  void repeatedStatementReplacesTheIndexOfAnAbandonedOne() {
+    String alter = "ALTER TABLE t ADD extra INT DEFAULT 3, ADD INDEX (extra)";
+    startDdl(alter);
+    database.loop.runUntil(() -> !getIndexStates().isEmpty());
+    database.loop.discardTasks();
+    database.run(alter);
+
+    assertThat(getIndexStates()).containsExactly("extra readable");
+    database.assertStorageIsConsistent();
+  }
+
+  @Test
+  void concurrentStatementsAddTheirColumnOnce() {
+    String alter = "ALTER TABLE t ADD extra INT DEFAULT 3, ADD INDEX (extra)";
+    startDdl(alter);
+    database.loop.runUntil(() -> !getIndexStates().isEmpty());
+    CompletableFuture<Long> second =
+        database.startDdl((DdlStatement) Parser.parse(alter).statement());
+    finishDdl();
+    database.loop.runUntil(second::isDone);
+
+    assertThat(outcome.isCompletedExceptionally()).isNotEqualTo(second.isCompletedExceptionally());
+    assertThat(getIndexStates()).containsExactly("extra readable");
+    database.assertStorageIsConsistent();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE t RENAME COLUMN code TO old_code, ADD code INT",
+        "RENAME TABLE t TO old_t, other TO t"
+      })
+  void failsWhenItsNamesMoveDuringBuild(String change) {
+    database.run("CREATE TABLE other LIKE t");
+    startDdl("ALTER TABLE t ADD INDEX i (code), COMMENT 'new'");
+    database.loop.runUntil(() -> !getIndexStates().isEmpty());
+    database.run(change);
+    finishDdl();
+
+    assertThat(outcome.exceptionNow()).hasMessageContaining("Another statement changed table");
+    assertThat(database.catalogCache.getCatalog().getTables("app"))
+        .allMatch(table -> table.comment().isEmpty() && table.indexes().size() == 1);
   }
 
   @Test

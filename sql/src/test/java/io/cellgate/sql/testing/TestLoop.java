@@ -40,6 +40,11 @@ public final class TestLoop implements EventLoop {
     nowNanos += nanos;
   }
 
+  /** Ends all running operations, as the crash of a router does. */
+  public void discardTasks() {
+    tasks.clear();
+  }
+
   public void runUntil(BooleanSupplier condition) {
     while (!condition.getAsBoolean()) {
       assertThat(runNextTask()).as("a task is pending").isTrue();
