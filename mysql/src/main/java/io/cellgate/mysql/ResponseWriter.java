@@ -198,7 +198,7 @@ public final class ResponseWriter {
     if (isBinary) {
       BinaryRowEncoder.writeRow(output, columns, row, offset);
     } else {
-      TextRowEncoder.writeRow(output, columns, row, offset, length);
+      TextRowEncoder.writeRow(output, columns, row, offset, length, connection.isDumpProgram());
     }
     packets.endPacket();
   }

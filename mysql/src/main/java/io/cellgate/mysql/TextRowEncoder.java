@@ -9,18 +9,36 @@ import io.netty.buffer.ByteBuf;
 final class TextRowEncoder {
   private TextRowEncoder() {}
 
-  static void writeRow(ByteBuf output, ResultColumns columns, byte[] row, int offset, int length) {
+  /** {@code isExact} gives each floating-point number a text that SQL reads back unchanged. */
+  static void writeRow(
+      ByteBuf output, ResultColumns columns, byte[] row, int offset, int length, boolean isExact) {
     int start = offset;
-    for (int column = 0; column <= columns.getLastFloatIndex(); column++) {
+    int lastIndex = isExact ? columns.getCount() - 1 : columns.getLastFloatIndex();
+    for (int column = 0; column <= lastIndex; column++) {
       int end = WireFormat.findValueEnd(row, start);
-      if (columns.getDefinitions().get(column).type() == FieldType.FLOAT && end > start + 1) {
-        float value = Float.parseFloat(new String(row, start + 1, end - start - 1, UTF_8));
-        WireFormat.writeLengthEncoded(output, FloatingPointText.formatFloat(value));
+      FieldType type = columns.getDefinitions().get(column).type();
+      if ((type == FieldType.FLOAT || (isExact && type == FieldType.DOUBLE)) && end > start + 1) {
+        String text = new String(row, start + 1, end - start - 1, UTF_8);
+        WireFormat.writeLengthEncoded(
+            output,
+            isExact
+                ? formatLiteral(type, text)
+                : FloatingPointText.formatFloat(Float.parseFloat(text)));
       } else {
         output.writeBytes(row, start, end - start);
       }
       start = end;
     }
     output.writeBytes(row, start, offset + length - start);
+  }
+
+  /** A FLOAT's own shortest digits can exceed its range, and -0 is the integer 0. */
+  private static String formatLiteral(FieldType type, String text) {
+    if (text.equals("-0")) {
+      return "-0e0";
+    }
+    return type == FieldType.FLOAT
+        ? FloatingPointText.formatExactly((double) Float.parseFloat(text))
+        : text;
   }
 }

@@ -90,6 +90,28 @@ class DumpIT {
     mysql = new Server(MySqlServer.getShared().getPort(), "");
   }
 
+  @Test
+  void dumpKeepsFloatingPointValuesExactly() throws Exception {
+    String database = cluster.createDatabase();
+    String select = "USE " + database + "; SELECT CAST(f AS DOUBLE), d FROM t ORDER BY id;";
+    cellgate.runScript(
+        """
+        USE %s;
+        CREATE TABLE t (id INT PRIMARY KEY, f FLOAT, d DOUBLE DEFAULT 0.1);
+        INSERT INTO t (id, f) VALUES (1, 16777216), (2, 51.5072178), (3, 3.4028234e38), (4, 1.4e-45);
+        INSERT INTO t VALUES (5, NULL, NULL), (6, -0e0, -0e0);
+        """
+            .formatted(database));
+    String expected = cellgate.runScript(select);
+
+    byte[] dump = cellgate.createDump("--databases " + database);
+
+    for (Server target : List.of(mysql, cellgate)) {
+      target.restoreDump(dump);
+      assertThat(target.runScript(select + "DROP DATABASE " + database)).isEqualTo(expected);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

@@ -104,7 +104,8 @@ record ClientRequest(String sql, boolean prepared, List<WireParameter> parameter
    * returning 0.
    */
   private static boolean isMisreadAsParameter(String prefix, String literal) {
-    return (literal.matches(".*'(100:00:00|\\d+\\.\\d+)'") && prefix.matches(".*(CAST|HOUR)\\("))
+    return (literal.matches(".*'(100:00:00|\\d+\\.\\d+)'")
+            && prefix.matches(".*(CAST|HOUR|MINUTE|SECOND)\\("))
         || (prefix.endsWith("JSON_VALID(") && !literal.matches("'[\\[{\"].*"));
   }
 

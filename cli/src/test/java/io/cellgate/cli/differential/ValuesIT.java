@@ -94,15 +94,11 @@ class ValuesIT {
   }
 
   private static void checkServer(int port, String password) throws IOException {
-    try (ProtocolClient client = new ProtocolClient(port, password);
-        InputStream script = ValuesIT.class.getResourceAsStream("values.txt")) {
+    try (ProtocolClient client = new ProtocolClient(port, password)) {
       client.requireSuccess("CREATE DATABASE " + DATABASE);
       client.requireSuccess("USE " + DATABASE);
       SoftAssertions assertions = new SoftAssertions();
-      new String(script.readAllBytes(), UTF_8)
-          .lines()
-          .filter(line -> !line.isEmpty() && !line.startsWith("#"))
-          .map(line -> line.split(" => ", 2))
+      readScript("values.txt", " => ")
           .forEach(parts ->
               assertions
                   .assertThat(runStatement(client, parts[0]))
@@ -113,7 +109,19 @@ class ValuesIT {
     }
   }
 
-  private static String runStatement(ProtocolClient client, String line) {
+  /** Returns the lines that are no comments, each split at its first {@code separator}. */
+  static List<String[]> readScript(String resourceName, String separator) throws IOException {
+    try (InputStream script = ValuesIT.class.getResourceAsStream(resourceName)) {
+      return new String(script.readAllBytes(), UTF_8)
+          .lines()
+          .filter(line -> !line.isEmpty() && !line.startsWith("#"))
+          .map(line -> line.split(separator, 2))
+          .toList();
+    }
+  }
+
+  /** Runs a statement in the format of values.txt. */
+  static String runStatement(ProtocolClient client, String line) {
     boolean showsTypes = line.startsWith("types ");
     String[] parts = line.replaceFirst("^(types|describe|parameters) ", "").split(" with ", 2);
     ProtocolClient.Response response =

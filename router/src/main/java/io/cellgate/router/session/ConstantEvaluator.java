@@ -18,6 +18,7 @@ import io.cellgate.sql.type.HexadecimalValue;
 import io.cellgate.sql.type.Row;
 import io.cellgate.sql.type.SqlType;
 import io.cellgate.sql.type.TextFormat;
+import io.cellgate.sql.type.TypeFamily;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
@@ -46,7 +47,7 @@ public final class ConstantEvaluator implements Scope {
     this(
         state,
         null,
-        index -> createConstant(ParameterSignature.toValue(parameters[index])),
+        index -> Constant.of(ParameterSignature.toValue(parameters[index])),
         parameters);
   }
 
@@ -93,17 +94,20 @@ public final class ConstantEvaluator implements Scope {
   }
 
   /** As in MySQL, a user variable holds only an integer, a decimal, a double or a string. */
-  public @Nullable Object evaluateForUserVariable(Expression expression) {
+  public Constant evaluateForUserVariable(Expression expression) {
     BoundExpression bound = new Binder(this).bind(expression);
-    Object value = bound.evaluate(Row.EMPTY, values);
-    return switch (value) {
-      case null -> null;
-      case Float single -> single.doubleValue();
-      case HexadecimalValue(byte[] bytes) -> bytes;
-      default ->
-          bound.type().getFamily().isTemporal()
-              ? TextFormat.formatString(bound.type(), value)
-              : value;
+    SqlType type = bound.type();
+    return switch (bound.evaluate(Row.EMPTY, values)) {
+      case Float single -> Constant.of(single.doubleValue());
+      case HexadecimalValue(byte[] bytes) -> Constant.of(bytes);
+      case String text -> new Constant(text, SqlType.ofString(type.collation()));
+      case Long integer when type.getFamily() == TypeFamily.INTEGER && type.unsigned() ->
+          new Constant(integer, SqlType.UNSIGNED_BIGINT);
+      case Object value when type.getFamily().isTemporal() ->
+          new Constant(
+              TextFormat.formatString(type, value), SqlType.ofString(getConnectionCollation()));
+      case null -> Constant.of(null);
+      case Object value -> Constant.of(value);
     };
   }
 
@@ -116,8 +120,7 @@ public final class ConstantEvaluator implements Scope {
   public @Nullable BoundExpression resolve(Expression node) {
     return switch (node) {
       case Expression.Parameter(int index) -> getParameter.apply(index);
-      case Expression.SystemVariable _, Expression.UserVariable _ ->
-          createConstant(state.readVariable(node));
+      case Expression.SystemVariable _, Expression.UserVariable _ -> state.bindVariable(node);
       case Expression.Column column ->
           throw SqlError.UNKNOWN_COLUMN.toException("Unknown column '" + column.name() + "'");
       default -> null;
@@ -132,9 +135,5 @@ public final class ConstantEvaluator implements Scope {
   @Override
   public Collation getConnectionCollation() {
     return state.getSettings().connectionCollation;
-  }
-
-  private static Constant createConstant(@Nullable Object value) {
-    return new Constant(value, SqlType.ofValue(value));
   }
 }

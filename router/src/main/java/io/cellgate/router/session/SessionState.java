@@ -20,6 +20,8 @@ import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.Database;
 import io.cellgate.sql.execution.QueryResources;
 import io.cellgate.sql.execution.StatementEnvironment;
+import io.cellgate.sql.expression.BoundExpression;
+import io.cellgate.sql.expression.Constant;
 import io.cellgate.sql.expression.ParameterHistory;
 import io.cellgate.sql.expression.SessionValue;
 import io.cellgate.sql.plan.VariableReader;
@@ -267,11 +269,13 @@ public final class SessionState implements StatementEnvironment, VariableReader 
   }
 
   @Override
-  public @Nullable Object readVariable(Expression variable) {
-    if (variable instanceof Expression.UserVariable(String name)) {
-      return userVariables.getValue(name);
-    }
-    Expression.SystemVariable system = (Expression.SystemVariable) variable;
+  public BoundExpression bindVariable(Expression variable) {
+    return variable instanceof Expression.UserVariable(String name)
+        ? userVariables.bindValue(name)
+        : Constant.of(readSystemVariable((Expression.SystemVariable) variable));
+  }
+
+  private @Nullable Object readSystemVariable(Expression.SystemVariable system) {
     return switch (system.name()) {
       case SystemVariables.POSITION_TOKEN -> getToken();
       case "warning_count" -> diagnostics.getWarningCount();

@@ -2,6 +2,10 @@ package io.cellgate.router.variables;
 
 import io.cellgate.mysql.MemoryBudget;
 import io.cellgate.sql.SqlError;
+import io.cellgate.sql.expression.BoundExpression;
+import io.cellgate.sql.expression.Call;
+import io.cellgate.sql.expression.Constant;
+import io.cellgate.sql.expression.Operator;
 import io.cellgate.sql.type.TextFormat;
 import java.util.Collections;
 import java.util.HashMap;
@@ -14,7 +18,7 @@ public final class UserVariables {
   private static final int VARIABLE_OVERHEAD_BYTES = 128;
 
   private final MemoryBudget memoryBudget;
-  private Map<String, @Nullable Object> values = Collections.emptyMap();
+  private Map<String, Constant> values = Collections.emptyMap();
   private long reservedBytes;
 
   public UserVariables(MemoryBudget memoryBudget) {
@@ -22,19 +26,31 @@ public final class UserVariables {
   }
 
   public @Nullable Object getValue(String name) {
-    return values.get(name);
+    return getConstant(name).value();
+  }
+
+  /** Returns the value for an expression, in which its collation is as strong as a column's. */
+  public BoundExpression bindValue(String name) {
+    Constant constant = getConstant(name);
+    return constant.type().getFamily().isStringOrBytes()
+        ? Call.of(Operator.CAST, constant.type(), constant)
+        : constant;
+  }
+
+  private Constant getConstant(String name) {
+    return values.getOrDefault(name, Constant.of(null));
   }
 
   /** Assigns all of {@code newValues}, or none if they exceed a limit. */
-  void assignValues(Map<String, @Nullable Object> newValues) {
+  void assignValues(Map<String, Constant> newValues) {
     if (newValues.isEmpty()) {
       return;
     }
-    Map<String, @Nullable Object> merged = new HashMap<>(values);
+    Map<String, Constant> merged = new HashMap<>(values);
     merged.putAll(newValues);
     long byteCount = 0;
-    for (Map.Entry<String, @Nullable Object> entry : merged.entrySet()) {
-      Object value = entry.getValue();
+    for (Map.Entry<String, Constant> entry : merged.entrySet()) {
+      Object value = entry.getValue().value();
       byteCount += VARIABLE_OVERHEAD_BYTES + entry.getKey().length();
       byteCount += value == null ? 0 : TextFormat.toBytes(value).length;
     }

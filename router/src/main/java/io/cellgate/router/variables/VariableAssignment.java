@@ -18,6 +18,7 @@ import io.cellgate.sql.ast.SessionStatement.Scope;
 import io.cellgate.sql.ast.SessionStatement.Setting;
 import io.cellgate.sql.ast.SessionStatement.SystemVariableSetting;
 import io.cellgate.sql.ast.SessionStatement.UserVariableSetting;
+import io.cellgate.sql.expression.Constant;
 import io.cellgate.sql.type.TextFormat;
 import io.cellgate.sql.type.Values;
 import java.util.HashMap;
@@ -34,7 +35,7 @@ public final class VariableAssignment {
   private final TransactionState transaction;
   private final Responder responder;
   private final Map<String, @Nullable Object> systemValues = new LinkedHashMap<>();
-  private final Map<String, @Nullable Object> userValues = new HashMap<>();
+  private final Map<String, Constant> userValues = new HashMap<>();
 
   /** The keys of {@link #systemValues}, without those that only follow another variable. */
   private final Set<String> assignedNames = new LinkedHashSet<>();

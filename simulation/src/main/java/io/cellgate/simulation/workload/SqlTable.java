@@ -8,6 +8,7 @@ import io.cellgate.simulation.workload.StatementRun.Access;
 import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.catalog.CatalogCache;
 import io.cellgate.sql.catalog.DdlExecutor;
+import io.cellgate.sql.expression.Constant;
 import io.cellgate.sql.expression.ParameterSlot;
 import io.cellgate.sql.parser.NormalizedStatement;
 import io.cellgate.sql.parser.Normalizer;
@@ -81,7 +82,7 @@ public final class SqlTable {
             ParameterSlot.ofValues(parameters),
             Collation.DEFAULT,
             true,
-            _ -> null);
+            _ -> Constant.of(null));
     return new PlannedStatement(Planner.createPlan(normalized.parse(), context), parameters);
   }
 

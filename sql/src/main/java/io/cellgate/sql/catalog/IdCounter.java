@@ -30,7 +30,10 @@ public record IdCounter(Status status, long highestReserved, long fence, long re
   /** The value of {@link #createReserveRequest}'s {@code scannedMaximum} before a scan. */
   static final long NOT_SCANNED = -1;
 
-  /** The last reset. A table of the first release has none stored. */
+  /**
+   * The last reset. A table of the first release has none stored, and an UPDATE may have passed its
+   * counter.
+   */
   private record Reset(long recoveryEpoch, long tableVersion, boolean needsScan) {
     /**
      * Version 1 lacks this last byte. Its counter can be below existing rows, so it needs a scan.
@@ -39,7 +42,7 @@ public record IdCounter(Status status, long highestReserved, long fence, long re
 
     static Reset decode(byte @Nullable [] value) {
       if (value == null) {
-        return new Reset(0, 0, false);
+        return new Reset(0, 0, true);
       }
       ByteReader reader = CatalogKeys.openValue(value);
       return new Reset(

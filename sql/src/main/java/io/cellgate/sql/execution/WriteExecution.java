@@ -84,12 +84,14 @@ abstract class WriteExecution extends StepwiseExecution {
         .add(new ShardRequest(shard, program.bytes(), arguments, null));
   }
 
-  final void addScanRequest(int shard, EncodedProgram program, List<KeySpan> spans, long rowLimit) {
+  final void addScanRequest(
+      int shard, EncodedProgram program, List<KeySpan> spans, long rowLimit, long firstRowNumber) {
     @Nullable Object[] parameters = program.selectParameters(context.parameters());
     addRequest(
         shard,
         program,
-        new ScanArguments(getPageLimits(program), rowLimit, spans, parameters).encode());
+        new ScanArguments(getPageLimits(program), rowLimit, spans, parameters, firstRowNumber)
+            .encode());
   }
 
   final void discardRequests(int shard) {

@@ -25,6 +25,30 @@ final class ComparisonBinder {
   }
 
   Call bindComparison(Operator operator, BoundExpression left, BoundExpression right) {
+    return roundTimeText(convertOperands(operator, left, right));
+  }
+
+  /** Except in CASE, MySQL rounds constant text to the digits of the TIME column beside it. */
+  private static Call roundTimeText(Call comparison) {
+    BoundExpression left = comparison.operands().getFirst();
+    BoundExpression right = comparison.operands().getLast();
+    return Call.of(
+        comparison.operator(),
+        comparison.type(),
+        roundTimeText(left, right),
+        roundTimeText(right, left));
+  }
+
+  private static BoundExpression roundTimeText(BoundExpression operand, BoundExpression other) {
+    return other instanceof ColumnSlot
+            && other.type().kind() == TypeKind.TIME
+            && operand instanceof Call call
+            && call.operator() == Operator.COMPARISON_CONVERT
+        ? new Call(call.operator(), other.type(), call.operands())
+        : operand;
+  }
+
+  private Call convertOperands(Operator operator, BoundExpression left, BoundExpression right) {
     boolean isEquality = operator == Operator.EQUAL || operator == Operator.NULL_SAFE_EQUAL;
     return Call.of(
         operator,
@@ -89,7 +113,11 @@ final class ComparisonBinder {
     List<Call> equalities =
         isScalar
             ? bindEqualities(
-                Stream.concat(operand.stream(), candidates.stream().map(List::getFirst)).toList())
+                    Stream.concat(operand.stream(), candidates.stream().map(List::getFirst))
+                        .toList())
+                .stream()
+                .map(ComparisonBinder::roundTimeText)
+                .toList()
             : candidates.stream()
                 .map(candidate ->
                     candidates.size() > 1 ? requireIntegers(operand, candidate) : candidate)
@@ -127,6 +155,17 @@ final class ComparisonBinder {
           && candidates.stream()
               .anyMatch(candidate -> candidate.get(element).type().getFamily().isNumber())) {
         throw SqlError.unsupported("a row IN that compares a string with numbers");
+      }
+      if (isString(operand.get(index))
+          && candidates.stream()
+                  .filter(candidate -> isString(candidate.get(element)))
+                  .map(candidate ->
+                      CollationResolution.resolve(
+                          List.of(operand.get(element), candidate.get(element))))
+                  .distinct()
+                  .count()
+              > 1) {
+        throw SqlError.unsupported("a row IN whose candidates have different collations");
       }
     }
   }
@@ -198,7 +237,7 @@ final class ComparisonBinder {
     return unified.stream()
         .skip(1)
         .map(candidate ->
-            bindComparison(
+            convertOperands(
                 Operator.EQUAL,
                 (candidate.type().getFamily().isNumber() ? operands : unified).getFirst(),
                 candidate))

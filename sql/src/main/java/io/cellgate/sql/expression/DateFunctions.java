@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.Warnings;
 import io.cellgate.sql.type.Numbers;
+import io.cellgate.sql.type.Row;
 import io.cellgate.sql.type.SqlType;
 import io.cellgate.sql.type.Temporals;
 import io.cellgate.sql.type.TextFormat;
@@ -37,26 +38,33 @@ final class DateFunctions {
   private DateFunctions() {}
 
   /** If the date is a string, so is the result, which has a time only if it needs one. */
-  static @Nullable Object addInterval(Call call, Object[] values) {
-    IntervalUnit unit = IntervalUnit.valueOf((String) values[0]);
-    if (Math.abs(Numbers.toDouble(values[1])) >= 0x1p63) {
+  static @Nullable Object evaluateAddition(Call call, Row row, @Nullable Object[] parameters) {
+    Object date = call.evaluateOperand(2, row, parameters);
+    LocalDateTime start =
+        date == null
+            ? null
+            : (LocalDateTime) Conversions.convertToTemporal(Coercions.PRECISE_DATETIME, date);
+    // As in MySQL, the amount is evaluated only after the date has proved valid.
+    Object amount = start == null ? null : call.evaluateOperand(1, row, parameters);
+    if (start == null || amount == null) {
+      return null;
+    }
+    IntervalUnit unit =
+        IntervalUnit.valueOf(String.valueOf(call.evaluateOperand(0, row, parameters)));
+    if (Math.abs(Numbers.toDouble(amount)) >= 0x1p63) {
       // MySQL wraps it around.
       throw SqlError.unsupported("an interval of 2^63 or more");
     }
-    LocalDateTime start =
-        (LocalDateTime) Conversions.convertToTemporal(Coercions.PRECISE_DATETIME, values[2]);
-    LocalDateTime result = start == null ? null : unit.addTo(start, values[1]);
+    LocalDateTime result = unit.addTo(start, amount);
     if (result != null && result.getYear() == 0) {
       throw SqlError.unsupported("dates in the year 0");
     }
     if (result == null || !Temporals.isInRange(result)) {
-      if (start != null) {
-        Warnings.raiseWarning(
-            SqlError.DATETIME_OVERFLOW, "Datetime function: datetime field overflow");
-      }
+      Warnings.raiseWarning(
+          SqlError.DATETIME_OVERFLOW, "Datetime function: datetime field overflow");
       return null;
     }
-    if (values[2] instanceof String text) {
+    if (date instanceof String text) {
       boolean isDate = unit.isDateUnit() && Temporals.isDateWithoutTime(text);
       return TextFormat.toText(isDate ? result.toLocalDate() : result);
     }

@@ -136,7 +136,7 @@ public enum Operator {
   /** The name of a {@link DateField}, then the date or time. */
   EXTRACT(propagateNull((_, values) -> DateField.valueOf((String) values[0]).getValue(values[1]))),
   /** The name of an {@link IntervalUnit}, the amount and the date. */
-  DATE_ADD(propagateNull(DateFunctions::addInterval, 0, 2, 1)),
+  DATE_ADD(DateFunctions::evaluateAddition),
   TIMESTAMPDIFF(propagateNull(DateFunctions::getDifference)),
   /** Has the operands of TIMESTAMPDIFF. */
   DATEDIFF(evaluateAllOperands(DateFunctions::getDifference)),

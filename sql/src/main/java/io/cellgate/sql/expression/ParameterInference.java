@@ -129,6 +129,12 @@ public final class ParameterInference {
       }
       case Expression.Unary unary when unary.operator() == Expression.UnaryOperator.BIT_NOT ->
           assignType(unary.operand(), SqlType.BYTES);
+      case Expression.Unary unary when unary.operator() == Expression.UnaryOperator.IS_NULL ->
+          assignType(unary.operand(), SqlType.STRING);
+      case Expression.Like like -> {
+        assignType(like.operand(), SqlType.STRING);
+        assignType(like.pattern(), SqlType.STRING);
+      }
       case Expression.Binary binary -> inferBinary(binary, getType);
       case Expression.In in ->
           shareRowTypes(
@@ -236,12 +242,12 @@ public final class ParameterInference {
     if (operands.stream().noneMatch(this::isUntyped)) {
       return;
     }
+    if (operands.stream().allMatch(this::isUntyped)) {
+      assignType(operands.getFirst(), SqlType.STRING);
+    }
     SqlType type =
-        operands.stream()
-            .filter(operand -> !isUntyped(operand))
-            .findFirst()
-            .map(getType)
-            .orElse(SqlType.STRING);
+        getType.apply(
+            operands.stream().filter(operand -> !isUntyped(operand)).findFirst().orElseThrow());
     SqlType shared = isArithmetic && type.getFamily().isTemporal() ? DECIMAL : type;
     operands.forEach(operand -> assignType(operand, shared));
   }

@@ -42,6 +42,9 @@ final class LiteralSelector {
   private boolean extracting;
   private int depth;
 
+  /** Whether the previous token is '@' or '.', after which a reserved word is a name. */
+  private boolean followsQualifier;
+
   /** The depth of the outermost open parenthesis whose literals stay. */
   private int constantDepth = NO_DEPTH;
 
@@ -61,7 +64,9 @@ final class LiteralSelector {
 
   /** Takes the next token and returns whether it is a literal that becomes a parameter. */
   boolean acceptToken(TokenType type, int start, int end) {
-    if (type == TokenType.WORD) {
+    boolean isName = followsQualifier;
+    followsQualifier = type == TokenType.SYMBOL && (text[start] == '@' || text[start] == '.');
+    if (type == TokenType.WORD && !isName) {
       wordStart = start;
       wordEnd = end;
       acceptWord();

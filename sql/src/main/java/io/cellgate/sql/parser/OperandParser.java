@@ -24,6 +24,9 @@ final class OperandParser {
   private final Supplier<Select> parseSelect;
   private @Nullable String insertedRowAlias;
 
+  /** The columns of that alias; empty if it has all. */
+  private List<String> insertedColumns = List.of();
+
   OperandParser(Tokens tokens, ExpressionParser expressions, Supplier<Select> parseSelect) {
     this.tokens = tokens;
     this.expressions = expressions;
@@ -31,7 +34,8 @@ final class OperandParser {
   }
 
   /** Makes later columns that are qualified by {@code alias} refer to the inserted row. */
-  void setInsertedRowAlias(String alias) {
+  void setInsertedRowAlias(String alias, List<String> columns) {
+    insertedColumns = columns;
     insertedRowAlias = alias;
   }
 
@@ -150,6 +154,14 @@ final class OperandParser {
     }
     Expression.Column column = parseColumn();
     tokens.refuse("(", "stored functions");
+    if (insertedRowAlias != null
+        && column.table() == null
+        && (insertedColumns.isEmpty()
+            || insertedColumns.stream().anyMatch(column.name()::equalsIgnoreCase))) {
+      throw SqlError.AMBIGUOUS_COLUMN.toException(
+          "Column '%s' in field list is ambiguous; qualify it by the table or by '%s'"
+              .formatted(column.name(), insertedRowAlias));
+    }
     Expression value =
         insertedRowAlias != null && new TableName(null, insertedRowAlias).equals(column.table())
             ? new Expression.InsertedValue(column.name(), true)

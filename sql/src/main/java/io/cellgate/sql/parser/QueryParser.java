@@ -298,7 +298,7 @@ final class QueryParser {
       rows = tokens.readList(() -> tokens.readArguments(expressions::parseAssignedValue));
     }
     if (!replace && tokens.accept("AS")) {
-      expressions.getOperandParser().setInsertedRowAlias(tokens.readIdentifier());
+      expressions.getOperandParser().setInsertedRowAlias(tokens.readIdentifier(), columns);
       tokens.refuse("(", "column aliases for the inserted row");
     }
     List<Assignment> onDuplicateKey =

@@ -7,7 +7,6 @@ import io.cellgate.sql.ast.Expression.UserVariable;
 import io.cellgate.sql.ast.TableName;
 import io.cellgate.sql.expression.Binder;
 import io.cellgate.sql.expression.BoundExpression;
-import io.cellgate.sql.expression.Constant;
 import io.cellgate.sql.expression.ParameterInference;
 import io.cellgate.sql.expression.ParameterSlot;
 import io.cellgate.sql.expression.Scope;
@@ -107,8 +106,7 @@ final class StatementBinder {
           allocateSlot(SessionValue.POSITION_TOKEN);
       case SystemVariable _, UserVariable _ -> {
         cacheable = false;
-        Object value = context.variables().readVariable(node);
-        yield new Constant(value, SqlType.ofValue(value));
+        yield context.variables().bindVariable(node);
       }
       default -> null;
     };

@@ -1,7 +1,7 @@
 package io.cellgate.sql.plan;
 
 import io.cellgate.sql.ast.Expression;
-import org.jspecify.annotations.Nullable;
+import io.cellgate.sql.expression.BoundExpression;
 
 /** The system and user variables of a connection. */
 @FunctionalInterface
@@ -9,5 +9,5 @@ public interface VariableReader {
   /**
    * Returns the value of a {@link Expression.SystemVariable} or {@link Expression.UserVariable}.
    */
-  @Nullable Object readVariable(Expression variable);
+  BoundExpression bindVariable(Expression variable);
 }

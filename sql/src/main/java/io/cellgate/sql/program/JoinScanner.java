@@ -11,6 +11,8 @@ import io.cellgate.core.shard.Locking;
 import io.cellgate.core.shard.ShardView;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.ConstantFolding;
+import io.cellgate.sql.schema.OrphanedEntries;
+import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.ValueBudget;
 import io.cellgate.sql.type.Values;
 import java.util.ArrayDeque;
@@ -142,8 +144,10 @@ final class JoinScanner {
             ? view.scan(range, descending)
             : view.getLockingReader().scan(range, descending, locking)) {
       cursor.stopAtTombstones();
+      TableDefinition table = scan.getDefinition();
+      boolean mayHaveOrphans = OrphanedEntries.canOccurIn(table, scan.path().index());
       // Most scans do not need their keys, and fetching one costs as much as fetching the row.
-      boolean needsKeys = locking != null || scan.indexOnly();
+      boolean needsKeys = locking != null || scan.indexOnly() || mayHaveOrphans;
       // The charge for the span covers its first entry.
       for (boolean isFirst = true; cursor.advance(); isFirst = false) {
         if (!isFirst && !chargeKey()) {
@@ -156,7 +160,9 @@ final class JoinScanner {
         }
         byte[] key = needsKeys ? cursor.getKey() : EncodedRow.NO_KEY;
         startEntry(key);
-        boolean proceeds = visitEntry(level, key, cursor.getValue());
+        boolean proceeds =
+            (mayHaveOrphans && OrphanedEntries.isOrphaned(table, scan.path().index(), key))
+                || visitEntry(level, key, cursor.getValue());
         resumePositions.clear();
         if (!proceeds) {
           return stopAt(level, spanIndex, cursor.getKey());
@@ -200,6 +206,7 @@ final class JoinScanner {
     }
     // A row that matches an outer join prevents a row of NULLs, even if the filters reject it.
     if (!satisfiesAll(scan.outer() ? scan.joinConditions() : scan.filters())) {
+      page.skipRow();
       return true;
     }
     Locking locking = scan.locking();

@@ -25,6 +25,9 @@ final class ModifyPage implements PageWriter {
   /** The rows that this and earlier pages matched. */
   private long rowCount;
 
+  /** The rows that did not match. MySQL counts them too when a message names a row. */
+  private long skippedCount;
+
   /** {@code update} is null for DELETE. */
   ModifyPage(
       TableWriter writer,
@@ -53,6 +56,11 @@ final class ModifyPage implements PageWriter {
     return ++rowCount < arguments.rowLimit();
   }
 
+  @Override
+  public void skipRow() {
+    skippedCount++;
+  }
+
   /** Returns whether the page gave a row an AUTO_INCREMENT value, which the router must claim. */
   boolean defersCommit() {
     return !unclaimedIds.isEmpty();
@@ -69,16 +77,21 @@ final class ModifyPage implements PageWriter {
 
   @Override
   public void saveState(ByteWriter continuation) {
-    continuation.writeVarLong(rowCount);
+    continuation.writeVarLong(rowCount).writeVarLong(skippedCount);
   }
 
   @Override
   public void restoreState(ByteReader continuation) {
     rowCount = continuation.readVarLong();
+    skippedCount = continuation.readVarLong();
   }
 
   private void updateRow(StoredRow row, RowUpdate rowUpdate) {
-    Warnings.setRowNumber(rowCount + 1);
+    long firstNumber = arguments.firstRowNumber();
+    Warnings.setRowNumber(
+        firstNumber == Warnings.UNKNOWN_ROW_NUMBER
+            ? firstNumber
+            : firstNumber + rowCount + skippedCount);
     TableDefinition table = writer.getTable();
     @Nullable Object[] oldValues = row.getValues();
     @Nullable Object[] newValues =

@@ -1,5 +1,6 @@
 package io.cellgate.sql.type;
 
+import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.sql.SqlError;
 import java.util.Arrays;
@@ -186,6 +187,25 @@ public enum Collation {
         appendWeight(writer, weight);
       }
     }
+  }
+
+  /** Moves {@code reader} past a key that {@link #appendKey} wrote. */
+  public void skipKey(ByteReader reader) {
+    int spaceWeight = getSpaceWeight();
+    for (int firstByte = reader.readByte(); firstByte != 0; firstByte = reader.readByte()) {
+      int weight = readWeight(firstByte, reader);
+      if (padsSpaces && weight == spaceWeight && reader.readByte() == PADDING_TO_END) {
+        return;
+      }
+    }
+  }
+
+  private static int readWeight(int firstByte, ByteReader reader) {
+    if (firstByte <= MAX_ONE_BYTE_WEIGHT) {
+      return firstByte - 1;
+    }
+    int weight = (firstByte & 0x3F) << 8 | reader.readByte();
+    return firstByte < 0xC0 ? weight : weight << 8 | reader.readByte();
   }
 
   private int getSpaceWeight() {

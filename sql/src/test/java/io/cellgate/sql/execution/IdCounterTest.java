@@ -7,6 +7,7 @@ import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.program.PageLimits;
 import java.util.NavigableMap;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -54,14 +55,26 @@ class IdCounterTest {
 
   @Test
   void counterThatAnEarlierReleaseResetTooLowIsRepaired() {
+    // Catalog format 1, recovery epoch 0, table version 7, no scan needed.
+    assertLowCounterIsRepaired(
+        (entries, resetKey) -> entries.put(resetKey, new byte[] {1, 0, 7, 0}));
+  }
+
+  @Test
+  void counterOfTheFirstReleaseIsRepaired() {
+    assertLowCounterIsRepaired(NavigableMap::remove);
+  }
+
+  /** {@code replaceReset} returns the previous value of the counter's reset record. */
+  private void assertLowCounterIsRepaired(
+      BiFunction<NavigableMap<byte[], byte[]>, byte[], byte[]> replaceReset) {
     database.run("INSERT INTO t (buyer) VALUES (1), (2), (3)");
     database.run("ALTER TABLE t AUTO_INCREMENT = 1");
     long tableId = database.catalogCache.getCatalog().findTable("app", "t").id();
     byte[] resetKey = new ByteWriter().writeByte(0).writeByte('r').writeLong(tableId).toByteArray();
     int counterShard = Math.floorMod(tableId, SHARD_COUNT);
     NavigableMap<byte[], byte[]> entries = database.cluster.getEntries(counterShard);
-    // Catalog format 1, recovery epoch 0, table version 7, no scan needed.
-    assertThat(entries.put(resetKey, new byte[] {1, 0, 7, 0})).isNotNull();
+    assertThat(replaceReset.apply(entries, resetKey)).isNotNull();
     database.cluster.replaceEntries(counterShard, entries);
     database.run("INSERT INTO t (buyer) VALUES (4)");
 

@@ -18,6 +18,7 @@ import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.catalog.AutoIncrementAllocator;
 import io.cellgate.sql.catalog.CatalogCache;
 import io.cellgate.sql.catalog.DdlExecutor;
+import io.cellgate.sql.expression.Constant;
 import io.cellgate.sql.expression.ParameterSlot;
 import io.cellgate.sql.expression.SessionValue;
 import io.cellgate.sql.metadata.MetadataQueries;
@@ -112,7 +113,7 @@ final class TestDatabase implements StatementEnvironment {
                 ParameterSlot.ofValues(parameters),
                 Collation.DEFAULT,
                 true,
-                _ -> 7L));
+                _ -> Constant.of(7L)));
     ExecutionContext context =
         session != null
             ? new ExecutionContext(this, session, false, parameters)
