@@ -91,6 +91,10 @@ public final class Export {
     }
     if (manifest == null) {
       manifest = exportUnderLease(job);
+    } else {
+      directory.requireFiles(manifest);
+      progress.println("The export that started at " + job.startTime() + " was already complete.");
+      progress.flush();
     }
     if (manifest != null) {
       client.releaseCut(cut.snapshotId());

@@ -106,16 +106,20 @@ final class OutputDirectory implements AutoCloseable {
 
   /** Writes {@code manifest}, after checking that each of its files is still there. */
   void writeManifest(Manifest manifest) throws IOException {
+    requireFiles(manifest);
+    writeJson(root.resolve("manifest.json"), manifest);
+  }
+
+  void requireFiles(Manifest manifest) throws IOException {
     for (Manifest.Table table : manifest.tables()) {
       for (Manifest.DataFile file : table.files()) {
         Path path = root.resolve(file.path());
         if (!Files.exists(path) || Files.size(path) != file.byteCount()) {
           throw new ExportException(
-              path + " was deleted or changed during the export; start a new export");
+              path + " was deleted or changed; start a new export in an empty directory");
         }
       }
     }
-    writeJson(root.resolve("manifest.json"), manifest);
   }
 
   /** Starts the temporary file of {@code shard} anew. */
