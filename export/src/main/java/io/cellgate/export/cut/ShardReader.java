@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads one shard of a {@link DurableCut} from whichever replica holds it. Calls block. */
 public final class ShardReader {
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+  private static final long PROBE_INTERVAL_NANOS = SECONDS.toNanos(2);
 
   /** A page that has yielded for this long is read anyway, so that the export always advances. */
   private static final long MAX_DEFERRAL_NANOS = SECONDS.toNanos(1);
@@ -47,6 +49,11 @@ public final class ShardReader {
   private final int shard;
   private final Policy policy;
   private final List<ReplicaSpec> replicas;
+
+  /** A replica of the policy's site that has just reported that it can serve, or -1. */
+  private final AtomicInteger availableLocalIndex = new AtomicInteger(-1);
+
+  private long lastProbeNanoTime = System.nanoTime();
   private volatile int replicaIndex;
 
   public ShardReader(NodeClient client, DurableCut cut, int shard, Policy policy) {
@@ -90,7 +97,37 @@ public final class ShardReader {
 
   /** Sends {@code work}. The previous page must have been received. */
   public PendingPage requestPage(ShardRequest work) {
+    if (policy.site() != null && !replicas.get(replicaIndex).site().equals(policy.site())) {
+      returnToSite();
+    }
     return new PendingPage(work);
+  }
+
+  /** Probes in the background, so that an unreachable site delays no page. */
+  private void returnToSite() {
+    int availableIndex = availableLocalIndex.getAndSet(-1);
+    if (availableIndex >= 0) {
+      replicaIndex = availableIndex;
+    } else if (System.nanoTime() - lastProbeNanoTime >= PROBE_INTERVAL_NANOS) {
+      lastProbeNanoTime = System.nanoTime();
+      replicas.stream()
+          .filter(replica -> replica.site().equals(policy.site()))
+          .forEach(this::probeReplica);
+    }
+  }
+
+  private void probeReplica(ReplicaSpec replica) {
+    var _ =
+        client
+            .call(replica, new Request.ListSnapshots())
+            .thenAccept(reply -> {
+              if (reply instanceof Reply.SnapshotList list
+                  && !list.primary()
+                  && list.cuts().stream()
+                      .anyMatch(cut -> cut.id() == snapshotId && cut.durable())) {
+                availableLocalIndex.set(replicas.indexOf(replica));
+              }
+            });
   }
 
   /** Returns the disk size of {@code range}, or 0 if no holder tells it. Thread-safe. */
