@@ -242,6 +242,11 @@ final class MaintenanceCommands {
     if (errors.size() == ids.size()) {
       throw new CommandException("no selected process answered:" + Polling.formatProblems(errors));
     }
+    if (!errors.isEmpty() && !draining) {
+      throw new CommandException(
+          "these processes stay drained if they were, and the others are in service; repeat the command when they answer:"
+              + Polling.formatProblems(errors));
+    }
     if (!errors.isEmpty()) {
       output.println("These processes are unchanged:" + Polling.formatProblems(errors));
     }

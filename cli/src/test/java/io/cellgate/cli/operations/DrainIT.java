@@ -39,6 +39,13 @@ class DrainIT {
         .hasSize(2 * successCount);
   }
 
+  @Test
+  void undrainFailsWhileAProcessMayStayDrained() {
+    drainSite("c").requireSuccess();
+    cluster.kill("shard-0-c-0");
+    assertThat(cluster.runCommand("cluster", "undrain").requireFailure()).contains("node-c-0");
+  }
+
   private CommandResult drainSite(String site) {
     return cluster.runCommand("cluster", "drain", "--site", site);
   }
