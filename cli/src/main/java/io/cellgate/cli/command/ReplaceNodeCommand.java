@@ -177,7 +177,7 @@ final class ReplaceNodeCommand extends ClusterSubcommand {
       if (process.generation() == 0) {
         throw new CommandException(
             process.id()
-                + " already has this address; to rebuild it in place, empty its data directory and start it");
+                + " already has this address; to rebuild it there, on the same machine or a new one, start it with an empty data directory");
       }
       // Repeating the command only repeats the announcement.
       return process;

@@ -40,6 +40,7 @@ final class CreationRollback implements AutoCloseable {
           List.of(
               directory.getPath(),
               directory.getCreationMarker(),
+              directory.getInstanceMarker(),
               requireNonNull(directory.getLogFile().getParent())));
     }
     for (Path path : createdPaths) {

@@ -4,17 +4,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.cli.harness.CommandResult;
 import io.cellgate.cli.harness.TestCluster;
+import io.cellgate.cli.harness.Waiting;
+import io.cellgate.cli.local.ProcessLauncher;
 import io.cellgate.server.admin.ClusterAdmin;
 import io.cellgate.server.admin.ProcessAddress;
 import io.cellgate.server.config.ClusterConfig;
+import io.cellgate.server.config.DataDirectory;
+import io.cellgate.server.config.ProcessOwner;
 import io.cellgate.server.config.TopologyFile;
 import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.net.URL;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Commands and starts with a topology file that is outdated, or is another cluster's. */
 class NodeIdentityIT {
@@ -75,6 +84,44 @@ class NodeIdentityIT {
             cluster.getAdmin().getProcessStatuses(peerIds).get(peerIds.getFirst()).replacements())
         .containsExactly(
             new ProcessAddress(nodeId, "127.0.0.7", config.getProcess(nodeId).port(), 1));
+  }
+
+  @Test
+  void oldMachineStopsOnceItsNodeHasStartedOnANewOne(@TempDir Path newMachine) throws Exception {
+    // This node dials all of its peers, so the new machine needs no inbound connection.
+    String rebuiltId = config.getTopology().getProcessId("shard-0-a-0");
+    List<String> ids = List.of(rebuiltId);
+    Path newFile =
+        Files.writeString(
+            newMachine.resolve("topology.json"),
+            Files.readString(config.getFile())
+                .replace("\"listen_address\": \"\"", "\"listen_address\": \"127.0.0.9\""));
+    Files.createSymbolicLink(newMachine.resolve("secrets"), config.getSecrets().directory());
+    ClusterConfig newConfig = TopologyFile.read(newFile);
+    ProcessOwner.writeCurrentProcess(newConfig);
+    ProcessLauncher newLauncher = new ProcessLauncher(newConfig);
+    URL readyUrl =
+        URI.create("http://127.0.0.9:" + config.getProcess(rebuiltId).httpPort() + "/ready")
+            .toURL();
+    cluster.pause(rebuiltId);
+    try {
+      newLauncher.startProcesses(ids);
+      Waiting.waitUntil(
+          "the new machine is ready",
+          () ->
+              ((HttpURLConnection) readyUrl.openConnection(Proxy.NO_PROXY)).getResponseCode()
+                  == 200);
+      cluster.resume(rebuiltId);
+      Waiting.waitUntil(
+          "the old machine stops", () -> cluster.getLauncher().findPids(ids).isEmpty());
+      assertThat(new DataDirectory(config, rebuiltId).getLogFile())
+          .content()
+          .contains("on another machine");
+      assertThat(newLauncher.findPids(ids)).containsKey(rebuiltId);
+    } finally {
+      newLauncher.killProcesses(ids);
+      newLauncher.releaseResources(ids);
+    }
   }
 
   @Test

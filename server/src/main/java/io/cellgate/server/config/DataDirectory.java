@@ -27,11 +27,13 @@ import org.slf4j.LoggerFactory;
  * ROOT/ID/listening      holds the same pid once all ports are open
  * ROOT/ID/identity.json  the cluster, placement and process that own the directory
  * ROOT/ID/addresses.json the addresses that this process has bound ids to
+ * ROOT/ID/instances.json the latest instances of this node and its peers
+ * ROOT/ID.instance       the boot and directory that this node's instance belongs to
  * ROOT/ID.create         present from explicit cluster creation until the node's first start
  * ROOT/logs/ID.log       output of a process that the launcher started
  * </pre>
  *
- * The creation marker is outside the directory so that no backup of it brings the marker back.
+ * The markers are outside the directory so that no backup of it brings them back.
  */
 public final class DataDirectory {
   private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
@@ -65,6 +67,10 @@ public final class DataDirectory {
     return path.resolve("addresses.json");
   }
 
+  public Path getInstanceMarker() {
+    return path.resolveSibling(process.id() + ".instance");
+  }
+
   public Path getCreationMarker() {
     return path.resolveSibling(process.id() + ".create");
   }
@@ -79,14 +85,16 @@ public final class DataDirectory {
     if (Files.getOwner(path).equals(Files.getOwner(getLockFile()))) {
       Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwx------"));
     }
-    // findPid holds the lock for an instant.
-    for (int attempt = 1; channel.tryLock() == null; attempt++) {
+    // The findPid of earlier releases holds all of the lock for an instant.
+    for (int attempt = 1; channel.tryLock(1, Long.MAX_VALUE - 1, false) == null; attempt++) {
       if (attempt == LOCK_ATTEMPT_COUNT) {
         throw new CommandException(path + " is in use by another process");
       }
       LockSupport.parkNanos(MILLISECONDS.toNanos(25));
     }
     channel.write(UTF_8.encode("%-19d\n".formatted(ProcessHandle.current().pid())));
+    // Until byte 0 is locked, the file may have the pid of an earlier process.
+    var _ = channel.lock(0, 1, false);
     Identity expected =
         new Identity(
             config.getSettings().formatClusterId(),
@@ -129,7 +137,7 @@ public final class DataDirectory {
     // Two threads of one JVM cannot lock the same file, even shared.
     synchronized (LOCKED_CHANNELS) {
       try (FileChannel channel = FileChannel.open(getLockFile(), StandardOpenOption.READ)) {
-        if (channel.tryLock(0, Long.MAX_VALUE, true) != null) {
+        if (channel.tryLock(0, 1, true) != null) {
           return null;
         }
         String text = Files.readString(getLockFile()).strip();

@@ -65,8 +65,9 @@ public final class NodeProcess {
             process.specs.stream()
                 .map(spec -> NodeEngines.getDirectory(process.stateDirectory, spec))
                 .toList());
+    StoredInstances instances = new StoredInstances(process.context.directory(), id);
     for (int rebuildCount = 0; rebuildCount <= MAX_REBUILD_COUNT; rebuildCount++) {
-      process.runUntilCorrupted();
+      process.runUntilCorrupted(instances);
     }
     throw new CommandException(
         "the data in "
@@ -77,7 +78,8 @@ public final class NodeProcess {
   }
 
   /** Returns with the corrupted log and engine set aside, so that the next run starts empty. */
-  private void runUntilCorrupted() throws IOException, InterruptedException {
+  private void runUntilCorrupted(StoredInstances instances)
+      throws IOException, InterruptedException {
     BlockingQueue<Throwable> corruption = new LinkedBlockingQueue<>();
     EventLoops loops =
         new EventLoops(
@@ -98,7 +100,7 @@ public final class NodeProcess {
             (long) context.config().getSettings().nodeCacheMebibytes() << 20);
     Throwable cause;
     try {
-      cause = serveUntilCorrupted(loops.getLoops().getFirst(), engines, corruption);
+      cause = serveUntilCorrupted(loops.getLoops().getFirst(), instances, engines, corruption);
     } catch (IOException | RuntimeException e) {
       if (!isCorruption(e)) {
         throw e;
@@ -131,11 +133,14 @@ public final class NodeProcess {
   }
 
   private Throwable serveUntilCorrupted(
-      NettyEventLoop loop, NodeEngines engines, BlockingQueue<Throwable> corruption)
+      NettyEventLoop loop,
+      StoredInstances instances,
+      NodeEngines engines,
+      BlockingQueue<Throwable> corruption)
       throws IOException, InterruptedException {
     Topology topology = context.config().getTopology();
     String nodeId = context.process().id();
-    NettyNetwork network = new NettyNetwork(loop, context.credentials());
+    NettyNetwork network = new NettyNetwork(loop, context.credentials(), instances);
     context.enablePacing(loop);
     Path rollbackRecordDirectory = context.directory().createRollbackRecordDirectory();
     Map<ReplicaSpec, RuntimeException> openErrors = engines.openAll();

@@ -36,15 +36,24 @@ public record Credentials(
    * then be in no quorums that have a replica in common.
    */
   String describeBindings(String peerId) {
-    Set<Integer> commonShards = new HashSet<>(getShards(localId));
-    commonShards.retainAll(getShards(peerId));
+    Set<String> commonNodeIds = getCommonNodeIds(peerId);
     return peers.values().stream()
         .filter(peer ->
             (peer.generation() > 0 && (peer.id().equals(localId) || peer.id().equals(peerId)))
-                || !Collections.disjoint(peer.shards(), commonShards))
+                || commonNodeIds.contains(peer.id()))
         .map(peer -> peer.id() + "=" + peer.formatBinding())
         .sorted()
         .collect(Collectors.joining(","));
+  }
+
+  /** Returns the nodes of the shards that both this process and {@code peerId} host. */
+  Set<String> getCommonNodeIds(String peerId) {
+    Set<Integer> commonShards = new HashSet<>(getShards(localId));
+    commonShards.retainAll(getShards(peerId));
+    return peers.values().stream()
+        .filter(peer -> !Collections.disjoint(peer.shards(), commonShards))
+        .map(Peer::id)
+        .collect(Collectors.toSet());
   }
 
   private Set<Integer> getShards(String id) {

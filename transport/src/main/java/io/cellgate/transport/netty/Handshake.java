@@ -1,6 +1,7 @@
 package io.cellgate.transport.netty;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
@@ -18,13 +19,14 @@ import org.jspecify.annotations.Nullable;
  * Mutual authentication by the cluster secret, which never crosses the network.
  *
  * <pre>
- * client: hello      version, cluster id, client id, server id, SHA-256(bindings), service, nonce
- * server: challenge  true, nonce, HMAC("server", hello, nonce);  or false, the reason for refusal
- * client: proof      HMAC("client", hello, nonce), followed at once by its queued messages
+ * client: hello      version, cluster id, client id, server id, SHA-256(bindings), service,
+ *                    instances, nonce
+ * server: challenge  true, (instances, nonce), HMAC("server", all so far);  or false, the reason
+ * client: proof      HMAC("client", all so far), followed at once by its queued messages
  * </pre>
  */
 final class Handshake {
-  static final int MAX_FRAME_BYTES = 1024;
+  static final int MAX_FRAME_BYTES = 16 << 10;
 
   private static final int PROTOCOL_VERSION = 3;
   private static final int NONCE_BYTES = 16;
@@ -44,25 +46,27 @@ final class Handshake {
   record Hello(String clientId, Service service) {}
 
   private final Credentials credentials;
+  private final InstanceExchange instances;
   private final ByteWriter transcript = new ByteWriter();
   private @Nullable String peerId;
   private String bindings = "";
 
-  Handshake(Credentials credentials) {
+  Handshake(Credentials credentials, InstanceRegistry registry) {
+    this.instances = new InstanceExchange(credentials, registry);
     this.credentials = credentials;
   }
 
   Message createHello(String serverId, Service service) {
-    byte[] hello =
-        transcript
-            .writeInt(PROTOCOL_VERSION)
-            .writeLong(credentials.clusterId())
-            .writeString(credentials.localId())
-            .writeString(serverId)
-            .writeBytes(recordBindings(serverId))
-            .writeEnum(service)
-            .writeRaw(createNonce())
-            .toByteArray();
+    transcript
+        .writeInt(PROTOCOL_VERSION)
+        .writeLong(credentials.clusterId())
+        .writeString(credentials.localId())
+        .writeString(serverId)
+        .writeBytes(recordBindings(serverId))
+        .writeEnum(service);
+    instances.selectNodes(serverId, service);
+    instances.writeNumbers(transcript);
+    byte[] hello = transcript.writeRaw(createNonce()).toByteArray();
     return writer -> writer.writeRaw(hello);
   }
 
@@ -84,13 +88,18 @@ final class Handshake {
       throw new RefusedException(
           "the two ends disagree on a replaced node or on a node's host; one has an old or edited topology file");
     }
-    return new Hello(clientId, hello.readEnum(Service.values()));
+    Service service = hello.readEnum(Service.values());
+    instances.selectNodes(clientId, service);
+    instances.readNumbers(hello);
+    return new Hello(clientId, service);
   }
 
   Message createChallenge() {
-    byte[] nonce = createNonce();
-    transcript.writeRaw(nonce);
-    return writer -> writer.writeBoolean(true).writeRaw(nonce).writeRaw(computeMac("server"));
+    ByteWriter claims = new ByteWriter();
+    instances.writeNumbers(claims);
+    byte[] body = claims.writeRaw(createNonce()).toByteArray();
+    transcript.writeRaw(body);
+    return writer -> writer.writeBoolean(true).writeBytes(body).writeRaw(computeMac("server"));
   }
 
   static Message createRefusal(String reason) {
@@ -103,8 +112,10 @@ final class Handshake {
       throw new RefusedException(
           "the peer refused it: " + challenge.readString().replaceAll("\\p{Cntrl}", "?"));
     }
-    transcript.writeRaw(challenge.readRaw(NONCE_BYTES));
+    byte[] body = challenge.readBytes();
+    transcript.writeRaw(body);
     verifyMac("server", challenge);
+    instances.readNumbers(new ByteReader(body));
     return writer -> writer.writeRaw(computeMac("client"));
   }
 
@@ -112,12 +123,18 @@ final class Handshake {
     verifyMac("client", proof);
   }
 
-  /** Returns whether a node has been replaced since the hello in a way that concerns the peer. */
-  boolean isOutdated() {
-    return peerId != null && !bindings.equals(credentials.describeBindings(peerId));
+  /** Follows {@link #answerChallenge} or {@link #verifyProof}. */
+  void storeInstanceNumbers() throws RefusedException {
+    instances.storeNumbers(requireNonNull(peerId));
   }
 
-  /** Returns a digest, because the bindings can exceed {@link #MAX_FRAME_BYTES}. */
+  /** Returns whether a node has been replaced since the hello in a way that concerns the peer. */
+  boolean isOutdated() {
+    return instances.isOutdated()
+        || (peerId != null && !bindings.equals(credentials.describeBindings(peerId)));
+  }
+
+  /** Returns a digest, because the bindings can be long. */
   private byte[] recordBindings(String newPeerId) {
     peerId = newPeerId;
     bindings = credentials.describeBindings(newPeerId);

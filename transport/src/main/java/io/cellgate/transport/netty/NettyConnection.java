@@ -13,6 +13,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.io.IOException;
+import java.util.Map;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +42,7 @@ abstract sealed class NettyConnection extends ChannelInboundHandlerAdapter
 
   NettyConnection(NettyNetwork network, @Nullable Handler handler) {
     this.network = network;
-    this.handshake = new Handshake(network.getCredentials());
+    this.handshake = new Handshake(network.getCredentials(), network.getInstances());
     this.handler = handler;
   }
 
@@ -119,7 +120,19 @@ abstract sealed class NettyConnection extends ChannelInboundHandlerAdapter
     writeToChannel(frame);
   }
 
-  final void completeHandshake() {
+  /**
+   * Closes instead if what the handshake agreed on is already outdated; the dialer then retries.
+   */
+  final void completeHandshake() throws Handshake.RefusedException {
+    Map<String, Long> previousNumbers = network.getInstances().getNumbers();
+    handshake.storeInstanceNumbers();
+    if (!previousNumbers.equals(network.getInstances().getNumbers())) {
+      network.closeOutdatedConnections();
+    }
+    if (handshake.isOutdated()) {
+      close();
+      return;
+    }
     authenticated = true;
     requestFlush();
   }

@@ -46,6 +46,7 @@ public final class NettyNetwork implements Network {
   private final NettyEventLoop loop;
   private final CoalescedTimer tickTimer;
   private final Credentials credentials;
+  private final InstanceRegistry instances;
   private final Map<Service, Function<Connection, Connection.Handler>> acceptors =
       new EnumMap<>(Service.class);
   private final Set<NettyConnection> connections = new LinkedHashSet<>();
@@ -57,7 +58,13 @@ public final class NettyNetwork implements Network {
   private long lastTickNanoTime;
 
   public NettyNetwork(NettyEventLoop loop, Credentials credentials) {
+    this(loop, credentials, InstanceRegistry.NONE);
+  }
+
+  /** Creates the only network of a node. */
+  public NettyNetwork(NettyEventLoop loop, Credentials credentials, InstanceRegistry instances) {
     this.loop = loop;
+    this.instances = instances;
     this.credentials = credentials;
     this.nextFailureLogNanoTime = loop.nanoTime();
     this.lastTickNanoTime = loop.nanoTime();
@@ -74,7 +81,7 @@ public final class NettyNetwork implements Network {
     failureListener = listener;
   }
 
-  /** Closes the connections that {@link Credentials#describeBindings} no longer permits. */
+  /** Closes the connections whose ends may now disagree on an address or an instance. */
   public void closeOutdatedConnections() {
     connections.stream()
         .filter(connection -> connection.handshake.isOutdated())
@@ -97,6 +104,10 @@ public final class NettyNetwork implements Network {
 
   NettyEventLoop getLoop() {
     return loop;
+  }
+
+  InstanceRegistry getInstances() {
+    return instances;
   }
 
   Credentials getCredentials() {

@@ -26,7 +26,9 @@ final class ServerConnection extends NettyConnection {
     if (hello != null) {
       handshake.verifyProof(frame);
       completeHandshake();
-      setHandler(requireNonNull(network.findAcceptor(hello.service())).apply(this));
+      if (!isClosed()) {
+        setHandler(requireNonNull(network.findAcceptor(hello.service())).apply(this));
+      }
       return;
     }
     try {

@@ -1,0 +1,36 @@
+package io.cellgate.transport.netty;
+
+import java.io.IOException;
+import java.util.Map;
+
+/**
+ * The highest instance number that a node knows of itself and of each node that shares a shard with
+ * it. A node takes a higher number whenever an earlier process with its id may still be alive, as
+ * on an empty disk. The ends of a replication connection store the same numbers before they use it,
+ * and each is its id's latest instance. So the three replicas whose commit verifies a new instance
+ * have all refused the earlier ones, which are left without a quorum.
+ */
+public interface InstanceRegistry {
+  /** For routers and tools, which are in no quorum. */
+  InstanceRegistry NONE =
+      new InstanceRegistry() {
+        @Override
+        public Map<String, Long> getNumbers() {
+          return Map.of();
+        }
+
+        @Override
+        public void mergeNumbers(Map<String, Long> received) {}
+      };
+
+  /** Returns an immutable map by node id. */
+  Map<String, Long> getNumbers();
+
+  /**
+   * Durably raises the numbers to at least {@code received}.
+   *
+   * @throws IOException if they cannot be stored, and are unchanged
+   * @throws IllegalStateException if this node has a later instance, and must stop
+   */
+  void mergeNumbers(Map<String, Long> received) throws IOException;
+}
