@@ -49,6 +49,16 @@ final class CutReader implements KeyValueReader {
     return requiredPosition;
   }
 
+  /** Checks the uncertainty of every key, for later pages. Nothing up to the limit is in doubt. */
+  void checkAllKeys() {
+    for (Version version :
+        requireNonNull(state.getVersions().findVersionsAbove(position, Integer.MAX_VALUE))) {
+      if (version.localPosition() <= uncertaintyLimit) {
+        requiredPosition = Math.max(requiredPosition, version.commitPosition());
+      }
+    }
+  }
+
   /** Returns the hashes of all keys read, or none if the result must not be cached. */
   int[] getKeyHashes() {
     return Arrays.copyOf(keyHashes, keyCount <= MAX_RECORDED_KEYS ? keyCount : 0);

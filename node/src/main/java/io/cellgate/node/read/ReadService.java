@@ -36,7 +36,8 @@ import java.util.concurrent.atomic.LongAdder;
  *   <li>if more pages follow, which are not checked again, nothing is in doubt at or below the
  *       floor;
  *   <li>if the request has an uncertainty limit, it has closed that too, and no key that the
- *       program reads has a record at or below it that commits above C.
+ *       program reads, or none at all if more pages follow, has a record at or below it that
+ *       commits above C.
  * </ol>
  *
  * <p>The checks and the program run in one event loop task, so no apply falls between them.
@@ -252,6 +253,13 @@ public final class ReadService {
       case Request.Read read -> {
         CutReader reader = new CutReader(state, position, read.options().uncertaintyLimit());
         Reply reply = runProgram(read.work(), reader);
+        if (read.options().uncertaintyLimit() > 0
+            && reply instanceof Reply.Rows rows
+            && rows.page().continuation() != null) {
+          // Later pages can come from a retained snapshot, which has no versions to check.
+          requireResolvedThrough(read.options().uncertaintyLimit());
+          reader.checkAllKeys();
+        }
         if (reader.getRequiredPosition() > position) {
           reply = new Reply.TooOld(reader.getRequiredPosition());
         } else if (reply instanceof Reply.Rows rows && rows.page().continuation() == null) {

@@ -8,7 +8,6 @@ import io.cellgate.core.shard.CutOwner;
 import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.transport.protocol.Reply;
-import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.SnapshotKind;
 import java.util.BitSet;
 import java.util.List;
@@ -23,6 +22,9 @@ final class CutRetention {
    * A statement that is unfinished after this retains its shards, before their history moves on.
    */
   private static final long RETENTION_DELAY_NANOS = SECONDS.toNanos(1);
+
+  /** An older cut is retained at once, since the delay could take it out of the history. */
+  private static final long MAX_AGE_WITH_DELAY_NANOS = SECONDS.toNanos(5);
 
   private final ClusterClient client;
   private final CutOwner owner;
@@ -59,7 +61,8 @@ final class CutRetention {
           scanTimer =
               client
                   .getLoop()
-                  .schedule(RETENTION_DELAY_NANOS, () -> retainUnfinishedShards(position));
+                  .schedule(
+                      getRetentionDelayNanos(position), () -> retainUnfinishedShards(position));
         }
         unfinishedShards.add(requests.get(index).shard());
       } else if (unfinishedShards != null) {
@@ -71,12 +74,22 @@ final class CutRetention {
   /** Retains all shards after a delay, for a statement that can look up rows on any of them. */
   void trackStatement(ReplicaCall.Target firstBatch) {
     statementTimer =
-        client.getLoop().schedule(RETENTION_DELAY_NANOS, () -> retainForStatement(firstBatch));
+        client
+            .getLoop()
+            .schedule(
+                getRetentionDelayNanos(firstBatch.position()),
+                () -> retainForStatement(firstBatch));
   }
 
+  /** Releases what the statement retained. A later one starts from the history again. */
   void endStatement() {
+    scanTimer.cancel();
     statementTimer.cancel();
+    unfinishedShards = null;
     checkedShards = null;
+    if (lease != null && lease.getKind() == SnapshotKind.SCAN) {
+      releaseLease();
+    }
   }
 
   boolean isCheckedForStatement(int shard) {
@@ -93,8 +106,11 @@ final class CutRetention {
   }
 
   void release() {
-    scanTimer.cancel();
     endStatement();
+    releaseLease();
+  }
+
+  private void releaseLease() {
     if (lease != null) {
       lease.release();
       lease = null;
@@ -102,16 +118,18 @@ final class CutRetention {
   }
 
   private void retainUnfinishedShards(long position) {
-    ReplicaCall.Target target =
-        new ReplicaCall.Target(
-            position, Request.ReadOptions.UNCHECKED, client.getLoop().nanoTime());
     for (int shard : requireNonNull(unfinishedShards)) {
       if (!getLease().hasShard(shard)) {
         // If this fails, the scan goes on until the history ends, and is then refused.
-        getLease().retain(shard, target, _ -> {});
+        getLease().retainForScan(shard, position);
       }
     }
     unfinishedShards = null;
+  }
+
+  private long getRetentionDelayNanos(long position) {
+    long ageNanos = client.getMonitor().getClock().getPosition() - position;
+    return ageNanos < MAX_AGE_WITH_DELAY_NANOS ? RETENTION_DELAY_NANOS : 0;
   }
 
   private void retainForStatement(ReplicaCall.Target firstBatch) {

@@ -94,6 +94,11 @@ final class CutSession implements ShardSession {
   public void beginStatement(Footprint newFootprint) {
     footprint = newFootprint;
     statementTarget = null;
+    endStatement();
+  }
+
+  @Override
+  public void endStatement() {
     retention.endStatement();
   }
 
@@ -283,7 +288,12 @@ final class CutSession implements ShardSession {
         };
     policy.findUncertaintyLimit(
         request.shard(),
-        limit -> readShard(request, target.withUncertaintyLimit(limit), listener),
+        // A first page with a continuation has checked the whole shard.
+        limit ->
+            readShard(
+                request,
+                target.withUncertaintyLimit(request.continuation() == null ? limit : 0),
+                listener),
         callback);
   }
 

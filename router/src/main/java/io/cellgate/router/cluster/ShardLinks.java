@@ -106,16 +106,14 @@ public final class ShardLinks {
     return (localMask & (1 << replicaIndex)) != 0;
   }
 
-  /**
-   * Returns a mask of the primary and, unless it is -1, of the replicas in the site of {@code
-   * replicaIndex}.
-   */
-  int getPrimaryAndSiteMask(int replicaIndex) {
+  int getPrimaryMask() {
     int primaryIndex = monitor.getRoute(shard).primaryIndex();
-    return (primaryIndex < 0 ? 0 : 1 << primaryIndex)
-        | (replicaIndex < 0
-            ? 0
-            : getSiteMask(monitor.getTopology().getReplicas(shard).get(replicaIndex).site()));
+    return primaryIndex < 0 ? 0 : 1 << primaryIndex;
+  }
+
+  /** Returns a mask of the replicas in the site of {@code replicaIndex}. */
+  int getSiteMask(int replicaIndex) {
+    return getSiteMask(monitor.getTopology().getReplicas(shard).get(replicaIndex).site());
   }
 
   private int getSiteMask(String site) {

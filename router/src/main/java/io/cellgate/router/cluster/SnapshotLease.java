@@ -32,6 +32,10 @@ final class SnapshotLease {
   private static final long RECONNECT_TIMEOUT_NANOS = SECONDS.toNanos(3);
 
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
+  private static final long RETENTION_RETRY_DELAY_NANOS = MILLISECONDS.toNanos(500);
+
+  /** A replica's 7 s of history, and the 10 s by which other retained cuts can extend it. */
+  private static final long MAX_RETRY_AGE_NANOS = SECONDS.toNanos(17);
 
   private final ClusterClient client;
   private final long id;
@@ -61,18 +65,37 @@ final class SnapshotLease {
     this.renewal = client.getLoop().schedule(LEASE_NANOS / 6, this::renewLeases);
   }
 
-  /** Retains {@code shard} on one replica, and then, if it can, on one in another site. */
+  /** Retains {@code shard} on one follower, and then on a replica in another site. */
   void retain(int shard, ReplicaCall.Target target, Consumer<Reply> callback) {
     retainOnReplica(
         shard,
         target,
-        -1,
+        client.getLinks(shard).getPrimaryMask(),
         (reply, replicaIndex) -> {
-          if (reply instanceof Reply.Reached && !released) {
-            retainOnReplica(shard, target.withoutFreshnessCheck(), replicaIndex, (_, _) -> {});
+          if (reply instanceof Reply.Reached) {
+            int siteMask = client.getLinks(shard).getSiteMask(replicaIndex);
+            retainWithRetries(shard, target.position(), siteMask, () -> {});
           }
           callback.accept(reply);
         });
+  }
+
+  /** Like {@link #retain} with no freshness check, and repeats a refused request. */
+  void retainForScan(int shard, long position) {
+    ShardLinks links = client.getLinks(shard);
+    retainWithRetries(
+        shard,
+        position,
+        links.getPrimaryMask(),
+        () -> {
+          int siteMask =
+              links.getSiteMask(requireNonNull(replicaIndexesByShard.get(shard)).getFirst());
+          retainWithRetries(shard, position, siteMask, () -> {});
+        });
+  }
+
+  SnapshotKind getKind() {
+    return terms.kind();
   }
 
   boolean hasShard(int shard) {
@@ -100,9 +123,32 @@ final class SnapshotLease {
     replicaIndexesByShard.clear();
   }
 
+  /** Tries the replicas outside {@code excludedMask} for as long as one can have the cut. */
+  private void retainWithRetries(int shard, long position, int excludedMask, Runnable onRetained) {
+    if (released) {
+      return;
+    }
+    retainOnReplica(
+        shard,
+        new ReplicaCall.Target(
+            position, Request.ReadOptions.UNCHECKED, client.getLoop().nanoTime()),
+        excludedMask,
+        (reply, _) -> {
+          if (reply instanceof Reply.Reached && !released) {
+            onRetained.run();
+          } else if (reply instanceof Reply.Failed
+              && client.getMonitor().getClock().getPosition() - position < MAX_RETRY_AGE_NANOS) {
+            client
+                .getLoop()
+                .schedule(
+                    RETENTION_RETRY_DELAY_NANOS,
+                    () -> retainWithRetries(shard, position, excludedMask, onRetained));
+          }
+        });
+  }
+
   private void retainOnReplica(
-      int shard, ReplicaCall.Target target, int otherReplicaIndex, ReplicaCall.Listener listener) {
-    int excludedMask = client.getLinks(shard).getPrimaryAndSiteMask(otherReplicaIndex);
+      int shard, ReplicaCall.Target target, int excludedMask, ReplicaCall.Listener listener) {
     new ReplicaCall(
             client,
             shard,

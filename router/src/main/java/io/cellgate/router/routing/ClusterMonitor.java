@@ -103,7 +103,13 @@ public final class ClusterMonitor {
     this.recoveryDetector = new RecoveryDetector(topology, spec.site(), loop.nanoTime());
     this.tracker =
         topology.getTrackers(spec.site()).contains(spec)
-            ? new SiteTracker(topology, spec.site(), loop, network, clock, this::recordReport)
+            ? new SiteTracker(
+                topology,
+                spec.site(),
+                loop,
+                network,
+                clock,
+                (index, report) -> recordReport(index, report, false))
             : null;
     for (String site : topology.getSites()) {
       for (RouterSpec other : topology.getTrackers(site)) {
@@ -113,7 +119,9 @@ public final class ClusterMonitor {
                   other.id(),
                   loop,
                   network,
-                  batch -> SiteTracker.readBatch(batch, clock, this::recordReport),
+                  batch ->
+                      SiteTracker.readBatch(
+                          batch, clock, (index, report) -> recordReport(index, report, true)),
                   () -> {});
         }
       }
@@ -230,10 +238,10 @@ public final class ClusterMonitor {
     return node.site().equals(spec.site()) && !rank.isBetterThan(Rank.LAGGING);
   }
 
-  private void recordReport(int topologyIndex, ReplicaReport report) {
+  private void recordReport(int topologyIndex, ReplicaReport report, boolean isRelayed) {
     shards
         .get(shardIndexes[topologyIndex])
-        .record(replicaIndexes[topologyIndex], report, loop.nanoTime());
+        .record(replicaIndexes[topologyIndex], report, isRelayed, loop.nanoTime());
   }
 
   private void updateRoutes() {

@@ -35,6 +35,11 @@ final class ShardHealth {
     ReplicaReport report = ReplicaReport.DOWN;
     boolean reportedDown;
     boolean isReportedPrimary;
+
+    /** Whether this router's own connection to the replica is the one that failed. */
+    boolean isDownForThisRouter;
+
+    long firstDownNanoTime;
     long reportNanoTime;
     long lastCurrentNanoTime;
     long primaryGraceEndNanoTime;
@@ -65,7 +70,8 @@ final class ShardHealth {
     hasOneLocalReplica = replicas.stream().filter(replica -> replica.local).count() == 1;
   }
 
-  void record(int replicaIndex, ReplicaReport report, long nanoTime) {
+  /** {@code isRelayed} is false for a report of this router's own tracker. */
+  void record(int replicaIndex, ReplicaReport report, boolean isRelayed, long nanoTime) {
     ReplicaState replica = replicas.get(replicaIndex);
     recoveryEpoch = Math.max(recoveryEpoch, report.recoveryEpoch());
     // With two trackers, the slower one repeats older reports, or has lost its own connection.
@@ -73,8 +79,13 @@ final class ShardHealth {
         && nanoTime - replica.reportNanoTime < LAG_GRACE_NANOS) {
       return;
     }
+    if (!replica.reportedDown) {
+      replica.firstDownNanoTime = nanoTime;
+      replica.isDownForThisRouter = false;
+    }
     replica.report = report;
     replica.reportedDown = report.equals(ReplicaReport.DOWN);
+    replica.isDownForThisRouter |= replica.reportedDown && !isRelayed;
     replica.isReportedPrimary = report.primaryIndex() == replicaIndex;
     replica.reportNanoTime = nanoTime;
     if (!replica.reportedDown) {
@@ -138,7 +149,8 @@ final class ShardHealth {
       ReplicaReport report = replica.report;
       if (now - replica.reportNanoTime < UNRESPONSIVE_AFTER_NANOS) {
         highestClosed = Math.max(highestClosed, report.closedPosition());
-        if (report.term() > term || (report.term() == term && primaryIndex < 0)) {
+        // A candidate that is cut off has the highest term, and deposes nobody.
+        if (report.primaryIndex() >= 0 && report.term() > term) {
           term = report.term();
           primaryIndex = report.primaryIndex();
         }
@@ -186,7 +198,13 @@ final class ShardHealth {
     return -1;
   }
 
-  private static boolean isDown(ReplicaState replica, long now) {
+  private boolean isDown(ReplicaState replica, long now) {
+    // If the followers still receive from it, only the link of another router has failed.
+    if (!replica.isDownForThisRouter
+        && !isStalled
+        && lastAdvanceNanoTime - replica.firstDownNanoTime > FAILOVER_STALL_NANOS) {
+      return false;
+    }
     // The tracker repeats DOWN at each reconnection, so an old one only means that it is gone too.
     return replica.reportedDown && now - replica.reportNanoTime < UNRESPONSIVE_AFTER_NANOS;
   }

@@ -50,12 +50,22 @@ class ShardHealthTest {
     assertThat(health.getResolvedPosition()).isEqualTo(toNanos(1000));
   }
 
+  @Test
+  void candidateThatIsCutOffDoesNotHideThePrimary() {
+    ShardHealth health = new ShardHealth(REPLICAS, "a", 0);
+    recordReport(health, 0, 1000, 1000, 1000, 1000);
+    health.record(4, new ReplicaReport(true, 2, -1, 1, 1, 1, 0), true, 0);
+
+    assertThat(health.computeRoute(0).primaryIndex()).isZero();
+  }
+
   private static ShardRoute recordReport(ShardHealth health, long nowMillis, long... closedMillis) {
     for (int index = 0; index < closedMillis.length; index++) {
       long position = toNanos(closedMillis[index]);
       health.record(
           index,
           new ReplicaReport(true, 1, 0, position, position, position, 0),
+          true,
           toNanos(nowMillis));
     }
     return health.computeRoute(toNanos(nowMillis));

@@ -72,7 +72,7 @@ public final class StatusAssembler {
             : TimeUnit.NANOSECONDS.toMillis(state.cutAgeNanos()),
         state == null || state.unavailableShardCount() == 0
             ? getProblem(router)
-            : "it knows no primary or no readable replica of "
+            : "it reaches no primary or no readable replica of "
                 + state.unavailableShardCount()
                 + " shards",
         process);

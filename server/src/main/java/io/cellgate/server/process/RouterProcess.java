@@ -2,6 +2,7 @@ package io.cellgate.server.process;
 
 import io.cellgate.router.cache.ResultStore;
 import io.cellgate.router.cluster.ClusterClient;
+import io.cellgate.router.cluster.PrimaryProbe;
 import io.cellgate.router.routing.ClusterMonitor;
 import io.cellgate.router.session.SessionLimits;
 import io.cellgate.router.session.SqlLoop;
@@ -61,20 +62,23 @@ public final class RouterProcess {
             Runtime.getRuntime().maxMemory() / 4);
     ResultStore results = new ResultStore(config.getTopology().getShardCount(), cacheBytes);
     List<SqlLoop> sqlLoops = new ArrayList<>();
+    List<ClusterClient> clients = new ArrayList<>();
     for (NettyEventLoop loop : loops.getLoops()) {
       NettyNetwork network = new NettyNetwork(loop, context.credentials());
       networks.put(loop, network);
       Network endpoint =
           new Multiplexer(loop, network, config.getTopology()::getProcessId).openEndpoint(id);
       context.enablePacing(loop);
-      sqlLoops.add(
-          new SqlLoop(
-              loop, loop.callAndWait(() -> new ClusterClient(monitor, loop, endpoint, results))));
+      clients.add(loop.callAndWait(() -> new ClusterClient(monitor, loop, endpoint, results)));
+      sqlLoops.add(new SqlLoop(loop, clients.getLast()));
     }
+    PrimaryProbe probe =
+        sqlLoops.getFirst().loop().callAndWait(() -> new PrimaryProbe(clients.getFirst()));
     Supervisor supervisor =
         new Supervisor(
             context,
-            new ProcessController(context, controlLoop, new RouterServer(monitor), networks));
+            new ProcessController(
+                context, controlLoop, new RouterServer(monitor, probe), networks));
     SqlServer sqlServer = startSqlServer(context, loops, sqlLoops);
     StatusPage statusPage =
         new StatusPage(

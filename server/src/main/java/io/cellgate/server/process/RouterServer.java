@@ -1,21 +1,24 @@
 package io.cellgate.server.process;
 
+import io.cellgate.router.cluster.PrimaryProbe;
 import io.cellgate.router.routing.ClusterMonitor;
 import io.cellgate.router.routing.RouterStatus;
 import io.cellgate.server.admin.ServerStatus;
 import io.cellgate.transport.netty.NettyEventLoop;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** A {@link ClusterMonitor} under admin control. */
-record RouterServer(ClusterMonitor monitor) implements Server {
+record RouterServer(ClusterMonitor monitor, PrimaryProbe probe) implements Server {
   @Override
   public ServerStatus readStatus(NettyEventLoop loop) {
     RouterStatus status = loop.callAndWait(monitor::getStatus);
     boolean hasCut = status.siteCut() > 0;
     int unavailableCount =
         (int)
-            status.shards().stream()
-                .filter(shard -> shard.primaryIndex() < 0 || !isReadable(shard))
+            IntStream.range(0, status.shards().size())
+                .filter(
+                    shard -> probe.isUnreachable(shard) || !isAvailable(status.shards().get(shard)))
                 .count();
     // One lost shard must not make every router unready; an isolated router can read none.
     boolean canServe = hasCut && status.shards().stream().anyMatch(RouterServer::isReadable);
@@ -37,6 +40,10 @@ record RouterServer(ClusterMonitor monitor) implements Server {
   /** A drained router only fails its readiness check, so that load balancers move its clients. */
   @Override
   public void setDraining(boolean draining) {}
+
+  private static boolean isAvailable(RouterStatus.Shard shard) {
+    return shard.primaryIndex() >= 0 && isReadable(shard);
+  }
 
   private static boolean isReadable(RouterStatus.Shard shard) {
     return shard.closedPositions().stream().anyMatch(position -> position > 0);

@@ -160,7 +160,9 @@ final class SessionRun {
           if (isCutDelayed) {
             recordExemptions();
           }
-          requireNonNull(session).endStatement();
+          if (plan.mode() != Mode.LATE_LOOKUPS) {
+            requireNonNull(session).endStatement();
+          }
           record.position = position;
           if (commits) {
             handleCommitted(position);

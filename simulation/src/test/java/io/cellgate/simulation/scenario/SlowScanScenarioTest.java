@@ -1,0 +1,168 @@
+package io.cellgate.simulation.scenario;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.runtime.Callback;
+import io.cellgate.core.shard.Cluster;
+import io.cellgate.core.shard.CutOptions;
+import io.cellgate.core.shard.CutOptions.Recency;
+import io.cellgate.core.shard.Footprint;
+import io.cellgate.core.shard.Page;
+import io.cellgate.core.shard.ShardRequest;
+import io.cellgate.core.shard.ShardSession;
+import io.cellgate.simulation.cluster.Member;
+import io.cellgate.simulation.workload.Gateway;
+import io.cellgate.simulation.workload.ListProgram;
+import io.cellgate.simulation.workload.Operation.Kind;
+import io.cellgate.simulation.workload.Row;
+import io.cellgate.simulation.workload.SessionPlan;
+import io.cellgate.simulation.workload.SessionPlan.Mode;
+import io.cellgate.simulation.workload.SessionRecord;
+import io.cellgate.simulation.workload.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Reads that outlast the replicas' history, and the snapshots that they retain. */
+final class SlowScanScenarioTest extends Scenario {
+  private static final ShardRequest SCAN = ListProgram.createFullScan(0, 1);
+
+  private final List<Scan> scans = new ArrayList<>();
+
+  @BeforeEach
+  void addRows() {
+    run("a", planWrite(X, new Row(0, 2), new Row(0, 4)));
+    runForMillis(500);
+  }
+
+  @AfterEach
+  void closeScans() {
+    scans.forEach(Scan::close);
+  }
+
+  @Test
+  void finishedStatementRetainsNothing() {
+    Scan early = new Scan(Recency.ROUTER_WRITES).start();
+    early.endStatement();
+    Scan late = new Scan(Recency.ROUTER_WRITES).start();
+    runForMillis(2000);
+    late.endStatement();
+    runForMillis(500);
+
+    assertThat(cluster.getReplicas())
+        .allMatch(replica -> replica.findStatus().retainedSnapshots().isEmpty());
+  }
+
+  @Test
+  void strongScanThatBeganInAnotherShardsFailoverOutlivesTheHistory() {
+    getNode(1, 0).crash();
+    runForMillis(100);
+    Scan scan = new Scan(Recency.STRONG).start();
+    writeForSeconds(12);
+
+    assertThat(scan.readNextPage()).isNull();
+  }
+
+  @Test
+  void scanAtAnOldCutOutlivesTheHistory() {
+    Scan scan = new Scan(Recency.ROUTER_WRITES).start();
+    scan.endStatement();
+    runForMillis(3000);
+    writeForSeconds(3);
+    runForMillis(750);
+    scan.start();
+    writeForSeconds(12);
+
+    assertThat(scan.readNextPage()).isNull();
+  }
+
+  @Test
+  void refusedRetentionIsRepeated() {
+    List<Scan> others = new ArrayList<>();
+    for (int count = 0;
+        count < 4 * cluster.getConfig().nodeLimits().maxRetainedSnapshots();
+        count++) {
+      others.add(new Scan(Recency.ROUTER_WRITES).start());
+    }
+    runForMillis(2000);
+    Scan scan = new Scan(Recency.ROUTER_WRITES).start();
+    runForMillis(5800);
+    others.forEach(Scan::close);
+    writeForSeconds(22);
+
+    assertThat(scan.readNextPage()).isNull();
+  }
+
+  /** With site b down, the only follower outside site a is the one in the reader's site. */
+  @Test
+  void longSnapshotHasHoldersInTwoSitesIfOneIsThePrimary() {
+    cluster.getMembers("b").forEach(Member::crash);
+    getReplica(0, 0).execute(replica -> replica.transferPrimary(4));
+    runForMillis(4000);
+    Statement lateRead = Statement.create(Kind.GET, X).withDelay(SECONDS.toNanos(16));
+    SessionRecord snapshot = start("a", SessionPlan.create(Mode.LONG_SNAPSHOT, lateRead));
+    runForMillis(5000);
+    heal();
+    writeForSeconds(10);
+    getNode(0, 0).crash();
+    getNode(0, 2).crash();
+    simulation.waitForSessions();
+
+    assertThat(snapshot.getError()).isNull();
+  }
+
+  private void writeForSeconds(int seconds) {
+    for (int round = 0; round < 2 * seconds; round++) {
+      start("a", planWrite(new Row(0, 6)));
+      runForMillis(500);
+    }
+  }
+
+  /** A scan of shard 0 through the router of site c, one row at a time. */
+  private final class Scan {
+    private final Gateway gateway = getRouter("c").findGateway();
+    private ShardSession session;
+    private Page page;
+    private DatabaseException error;
+
+    Scan(Recency recency) {
+      CutOptions options = new CutOptions(0, Cluster.MAX_STALENESS_NANOS, recency, false);
+      gateway.process().execute(() -> session = gateway.cluster().openCut(options));
+      scans.add(this);
+    }
+
+    Scan start() {
+      gateway.process().execute(() -> session.beginStatement(Footprint.SCAN));
+      assertThat(readPage(SCAN)).isNull();
+      return this;
+    }
+
+    /** Returns the error, or null. */
+    DatabaseException readNextPage() {
+      return readPage(SCAN.withContinuation(page.continuation()));
+    }
+
+    void endStatement() {
+      gateway.process().execute(() -> session.endStatement());
+    }
+
+    void close() {
+      gateway.process().execute(() -> session.close());
+    }
+
+    private DatabaseException readPage(ShardRequest request) {
+      page = null;
+      Callback<List<Page>> callback =
+          Callback.of(pages -> page = pages.getFirst(), failure -> error = failure);
+      gateway.process().execute(() -> session.execute(List.of(request), callback));
+      while (page == null && error == null) {
+        runForMillis(1);
+      }
+      return error;
+    }
+  }
+}
