@@ -36,6 +36,9 @@ public final class Responder {
   /** Whether KILL QUERY has arrived, and the command has a statement that has not started. */
   private boolean isCommandInterrupted;
 
+  /** Whether KILL QUERY has arrived during the running statement. */
+  private boolean isStatementInterrupted;
+
   private boolean hasScheduledStatement;
   private boolean hasBegunResultSet;
   private byte @Nullable [] statementText;
@@ -64,6 +67,9 @@ public final class Responder {
   /** Makes the command end with error 1317 in place of its next statement, if it has one. */
   void interruptCommand() {
     isCommandInterrupted = nextStatement != null || hasScheduledStatement;
+    // Once Connector/J has sent the kill, it replaces the statement's error, even an earlier one.
+    isStatementInterrupted = runningStatement != null;
+    state.transaction.rollbacks.repeatLastRollback();
   }
 
   /** Throws if the client is a dump program that has missed a result. */
@@ -77,6 +83,7 @@ public final class Responder {
   void beginStatement(Statement statement, byte[] text, int start, int end) {
     state.beginStatement();
     keepsFoundRows = statement instanceof ShowStatement show && show.subject().keepsFoundRows();
+    state.transaction.rollbacks.beginStatement();
     runningStatement = statement;
     statementText = text;
     textStart = start;
@@ -97,7 +104,7 @@ public final class Responder {
   void sendOk(long affectedRows, long lastInsertId, String info) {
     Runnable next = nextStatement;
     clearStatement();
-    state.transaction.reportSuccess();
+    state.transaction.rollbacks.reportSuccess();
     long warningCount = finishDiagnostics(affectedRows);
     finishResponse(() -> responses.writeOk(affectedRows, lastInsertId, warningCount, info), next);
   }
@@ -115,7 +122,11 @@ public final class Responder {
   }
 
   void sendError(DatabaseException cause) {
-    DatabaseException error = state.transaction.reportFailure(cause, runningStatement);
+    DatabaseException error = state.transaction.rollbacks.reportFailure(cause, runningStatement);
+    // A driver that closes a partly read result discards the error at its end.
+    if (hasBegunResultSet || isStatementInterrupted) {
+      state.transaction.rollbacks.repeatLastRollback();
+    }
     boolean isDump = state.connection.isDumpProgram();
     if (isDump) {
       dumpErrors.recordFailure(cause, runningStatement);
@@ -183,6 +194,7 @@ public final class Responder {
   private void clearStatement() {
     runningStatement = null;
     hasBegunResultSet = false;
+    isStatementInterrupted = false;
     statementText = null;
   }
 

@@ -2,54 +2,146 @@ package io.cellgate.router.session;
 
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
+import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.ast.SessionStatement;
-import io.cellgate.sql.ast.ShowStatement;
 import io.cellgate.sql.ast.Statement;
+import io.cellgate.sql.expression.SessionValue;
+import io.cellgate.sql.metadata.MetadataQueries;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The forms in which a client receives an error of SQLSTATE class 40. Drivers assume what MySQL
- * does: only a statement of the application rolls a transaction back, and only with error 1213.
+ * Tells one client that its transaction was rolled back. Drivers assume what MySQL does: only a
+ * write or a locking read of the application rolls back, and only with error 1213. They discard
+ * errors elsewhere, so no COMMIT succeeds until the client has shown that it knows.
  */
 final class RollbackErrors {
-  private RollbackErrors() {}
+  private final SessionState state;
+
+  /** Whether the running statement has committed writes, and the client does not know yet. */
+  private boolean hasUnreportedCommit;
+
+  /** The error with which the previous statement ended an open transaction, else null. */
+  private @Nullable DatabaseException lastRollback;
+
+  /** The error that ended a read-write transaction, until ROLLBACK, BEGIN or a refused COMMIT. */
+  private @Nullable DatabaseException unacknowledgedRollback;
+
+  RollbackErrors(SessionState state) {
+    this.state = state;
+  }
+
+  static DatabaseException createRepeatedError(DatabaseException cause) {
+    return ClusterError.CONFLICT.toException(
+        "Transaction was rolled back by an earlier error (%d: %s); send ROLLBACK, and restart it"
+            .formatted(cause.getCode(), cause.getMessage()));
+  }
+
+  void beginStatement() {
+    lastRollback = null;
+  }
+
+  void recordCommit(boolean hasWrites) {
+    hasUnreportedCommit = hasWrites;
+  }
+
+  /** Notes that the client receives an OK packet. */
+  void reportSuccess() {
+    hasUnreportedCommit = false;
+  }
+
+  /**
+   * Returns the error that the client receives for {@code error}. SQLSTATE class 40 tells it that
+   * the whole transaction was rolled back and can run again, so this method makes that true.
+   *
+   * @param statement the one that failed, or null for a command that runs none, such as PREPARE
+   */
+  DatabaseException reportFailure(DatabaseException error, @Nullable Statement statement) {
+    TransactionState transaction = state.transaction;
+    boolean isCommitted = hasUnreportedCommit;
+    hasUnreportedCommit = false;
+    boolean wasOpen = transaction.isOpen();
+    if (!error.isRollback() || statement == null || isAuxiliary(statement)) {
+      transaction.endAfterFailure(false);
+      return wasOpen && error.isRollback() ? error.withSqlState("HY000") : error;
+    }
+    boolean usesRows =
+        !(statement instanceof SessionStatement || statement instanceof DdlStatement);
+    boolean isReadWrite = (wasOpen || usesRows) && transaction.isReadWrite();
+    transaction.endAfterFailure(true);
+    lastRollback = wasOpen ? error : null;
+    // No driver discards the error of COMMIT, SET or DDL. BEGIN can be part of a batch.
+    if (!usesRows && !(statement instanceof SessionStatement.Begin)) {
+      unacknowledgedRollback = null;
+    } else if (isReadWrite && unacknowledgedRollback == null) {
+      unacknowledgedRollback = error;
+    }
+    if (isCommitted) {
+      return ClusterError.FAILED_AFTER_COMMIT.toException(
+          "The open transaction was committed, and then this statement failed (%d: %s)"
+              .formatted(error.getCode(), error.getMessage()));
+    }
+    return isReadWrite ? convertToConflict(error) : error;
+  }
+
+  /**
+   * Makes even the next read fail if the previous statement reported a rollback, because the driver
+   * has probably discarded that error.
+   */
+  void repeatLastRollback() {
+    if (lastRollback != null) {
+      state.transaction.beginLost(lastRollback);
+    }
+  }
+
+  boolean isUnacknowledged() {
+    return unacknowledgedRollback != null;
+  }
+
+  void acknowledge() {
+    unacknowledgedRollback = null;
+    lastRollback = null;
+  }
+
+  void checkCommit() {
+    if (unacknowledgedRollback != null) {
+      throw createRepeatedError(unacknowledgedRollback);
+    }
+  }
+
+  /** Refuses the rest of a pipelined batch. Any other client has gone on, as MySQL permits. */
+  void checkAutocommitWrite() {
+    if (state.connection.pipelinesBatches()) {
+      checkCommit();
+    }
+    acknowledge();
+  }
 
   /**
    * Returns whether drivers and shells run {@code statement} on their own, and discard its error.
-   * Null stands for a command such as PREPARE. None of these changes the open transaction.
+   * None of these changes the open transaction.
    */
-  static boolean isAuxiliary(@Nullable Statement statement) {
+  private boolean isAuxiliary(Statement statement) {
     return switch (statement) {
-      case null -> true;
-      case ShowStatement _,
-          SessionStatement.ShowWarnings _,
+      case SessionStatement.ShowWarnings _,
           SessionStatement.ShowVariables _,
           SessionStatement.ShowStatus _,
           SessionStatement.ShowProcessList _,
           SessionStatement.ShowCut _,
           SessionStatement.Use _ ->
           true;
-      default -> false;
+      default ->
+          MetadataQueries.isMetadataQuery(
+                  statement, (String) state.getSessionValue(SessionValue.DATABASE))
+              || !CatalogChecks.dependsOnCatalog(statement);
     };
   }
 
-  /** Returns {@code error} for a transaction that stays open. */
-  static DatabaseException toStatementError(DatabaseException error) {
-    return error.withSqlState("HY000");
-  }
-
   /** Returns {@code error} as 1213, the only one of its class at which Connector/J ends a batch. */
-  static DatabaseException toConflict(DatabaseException error) {
+  private static DatabaseException convertToConflict(DatabaseException error) {
     return error.hasCode(ClusterError.CONFLICT)
         ? error
         : ClusterError.CONFLICT.toException(
             "Transaction was rolled back by error %d: %s"
                 .formatted(error.getCode(), error.getMessage()));
-  }
-
-  static DatabaseException toFailureAfterCommit(DatabaseException error) {
-    return ClusterError.FAILED_AFTER_COMMIT.toException(
-        "The open transaction was committed, and then this statement failed (%d: %s)"
-            .formatted(error.getCode(), error.getMessage()));
   }
 }

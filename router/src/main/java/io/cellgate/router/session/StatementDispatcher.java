@@ -167,7 +167,12 @@ final class StatementDispatcher {
 
   private void executeSessionStatement(SessionStatement statement, @Nullable Object[] parameters) {
     switch (statement) {
-      case SessionStatement.Begin begin -> beginTransaction(begin);
+      case SessionStatement.Begin begin -> {
+        if (!transaction.hasUncommittedWrites()) {
+          transaction.rollbacks.acknowledge();
+        }
+        beginTransaction(begin);
+      }
       case SessionStatement.Commit(boolean chain) when chain ->
           beginTransaction(new SessionStatement.Begin(null, false));
       case SessionStatement.Commit _ -> commitAndRun(responder::sendOk);

@@ -13,9 +13,6 @@ import io.cellgate.mysql.StatusFlags;
 import io.cellgate.router.variables.SessionSettings;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.AccessLevel;
-import io.cellgate.sql.ast.DdlStatement;
-import io.cellgate.sql.ast.SessionStatement;
-import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.CatalogReader;
 import io.cellgate.sql.expression.SessionValue;
@@ -40,6 +37,7 @@ public final class TransactionState {
   }
 
   final CatalogChecks catalogChecks;
+  final RollbackErrors rollbacks;
 
   private final SessionState state;
   private final Savepoints savepoints = new Savepoints();
@@ -75,21 +73,16 @@ public final class TransactionState {
   /** Whether a read-only transaction has run FOR SHARE. */
   private boolean hasSharedLocks;
 
-  /** Whether the running statement has committed writes, and the client does not know yet. */
-  private boolean hasUnreportedCommit;
-
   /** Whether the statement that has begun is a SELECT, whose reads go to the read log. */
   private boolean isQuery;
 
   /** The error that ended a pinned session, while the client may not know that it ended. */
   private @Nullable DatabaseException lossCause;
 
-  /** Whether the rest of a pipelined batch may follow, whose transaction was rolled back. */
-  private boolean refusesAutocommitWrites;
-
   TransactionState(SessionState state) {
     this.state = state;
     this.catalogChecks = new CatalogChecks(state);
+    this.rollbacks = new RollbackErrors(state);
   }
 
   static DatabaseException createReadOnlyError() {
@@ -141,7 +134,8 @@ public final class TransactionState {
 
   int getStatusFlags() {
     return switch (kind) {
-      case AUTOCOMMIT -> 0;
+      // MariaDB Connector/J sends neither COMMIT nor ROLLBACK without the flag.
+      case AUTOCOMMIT -> rollbacks.isUnacknowledged() ? StatusFlags.IN_TRANSACTION : 0;
       case READ_WRITE -> StatusFlags.IN_TRANSACTION;
       // An account without write rights runs on replicas, although it did not ask for that.
       case READ_ONLY ->
@@ -214,7 +208,7 @@ public final class TransactionState {
           isPinned = true;
           state.raisePosition(snapshot.getPosition());
           if (state.connection.isClosed()) {
-            end();
+            clearTransaction();
           }
           callback.onSuccess(state.getPosition());
         };
@@ -236,9 +230,8 @@ public final class TransactionState {
     if (access == Plan.Access.WRITE && isReadOnly()) {
       throw createReadOnlyError();
     }
-    if (access == Plan.Access.WRITE && refusesAutocommitWrites && !isOpen()) {
-      throw ClusterError.CONFLICT.toException(
-          "Transaction was rolled back by an earlier error; send ROLLBACK before the next write");
+    if (access == Plan.Access.WRITE && !isOpen()) {
+      rollbacks.checkAutocommitWrite();
     }
     if (access == Plan.Access.LOCK && isOpen() && kind != Kind.READ_WRITE) {
       prepareSharedLocks();
@@ -283,13 +276,13 @@ public final class TransactionState {
     if (isOpen()) {
       isPinned = session != null;
     } else {
-      end();
+      clearTransaction();
     }
   }
 
   /**
    * Undoes the statement that has begun. Returns true if it can run again as if for the first time,
-   * in which case the caller does that or calls {@link #reportFailure}.
+   * in which case the caller does that or calls {@link RollbackErrors#reportFailure}.
    *
    * @param isClosed whether {@link #interruptStatement} closed the session
    */
@@ -337,50 +330,28 @@ public final class TransactionState {
         && Arrays.stream(ClusterError.values()).noneMatch(error::hasCode);
   }
 
-  /** Notes that the client receives an OK packet. */
-  void reportSuccess() {
-    hasUnreportedCommit = false;
+  /** Returns whether the open transaction may write, or else the one that a query would open. */
+  boolean isReadWrite() {
+    return isOpen()
+        ? kind == Kind.READ_WRITE
+        : !state.getSettings().isAutocommit
+            && !isReadOnly()
+            && state.hasAccess(AccessLevel.READ_WRITE);
   }
 
   /**
-   * Returns the error that the client receives for {@code error}. SQLSTATE class 40 tells it that
-   * the whole transaction was rolled back and can run again, so this method makes that true.
-   *
-   * @param statement the one that failed, or null for a command that runs none, such as PREPARE
+   * Ends an autocommit statement that has failed, and the open transaction if {@code isRollback}.
    */
-  DatabaseException reportFailure(DatabaseException error, @Nullable Statement statement) {
-    boolean isCommitted = hasUnreportedCommit;
-    hasUnreportedCommit = false;
-    if (!error.isRollback()) {
-      if (!isOpen() && hasOpenedSession) {
-        end();
-      }
-      return error;
+  void endAfterFailure(boolean isRollback) {
+    if (isOpen() ? isRollback : hasOpenedSession) {
+      clearTransaction();
     }
-    if (isOpen() && RollbackErrors.isAuxiliary(statement)) {
-      return RollbackErrors.toStatementError(error);
-    }
-    boolean isReadWrite = isOpen() ? kind == Kind.READ_WRITE : beginsReadWrite(statement);
-    if (isOpen() || hasOpenedSession) {
-      end();
-      refusesAutocommitWrites =
-          isReadWrite
-              && state.connection.pipelinesBatches()
-              && !(statement instanceof SessionStatement.Commit(boolean chain) && !chain);
-    }
-    if (isCommitted) {
-      return RollbackErrors.toFailureAfterCommit(error);
-    }
-    return isReadWrite ? RollbackErrors.toConflict(error) : error;
   }
 
-  /** Returns whether {@code statement} would open a read-write transaction without a BEGIN. */
-  private boolean beginsReadWrite(@Nullable Statement statement) {
-    return !state.getSettings().isAutocommit
-        && !RollbackErrors.isAuxiliary(statement)
-        && !(statement instanceof SessionStatement || statement instanceof DdlStatement)
-        && !isReadOnly()
-        && state.hasAccess(AccessLevel.READ_WRITE);
+  /** Opens a transaction whose next statement, COMMIT or BEGIN gets 1213. */
+  void beginLost(DatabaseException cause) {
+    begin(null);
+    lossCause = cause;
   }
 
   boolean isLost() {
@@ -403,26 +374,27 @@ public final class TransactionState {
 
   public void commit(Callback<Long> callback) {
     checkNotLost();
+    rollbacks.checkCommit();
     if (transaction != null) {
       Consumer<Long> onCommit =
           position -> {
             state.raisePosition(position);
-            hasUnreportedCommit = hasWritten;
-            end();
+            rollbacks.recordCommit(hasWritten);
+            clearTransaction();
             callback.onSuccess(position);
           };
       Consumer<DatabaseException> onFailure =
           error -> {
-            // Otherwise reportFailure ends the transaction, since it needs to know its kind.
+            // Otherwise RollbackErrors ends the transaction, since it needs to know its kind.
             if (!error.isRollback()) {
-              end();
+              clearTransaction();
             }
             callback.onFailure(error);
           };
       transaction.commit(Callback.of(onCommit, onFailure));
       return;
     }
-    end();
+    clearTransaction();
     callback.onSuccess(state.getPosition());
   }
 
@@ -438,15 +410,20 @@ public final class TransactionState {
             callback::onFailure));
   }
 
-  /** Ends the transaction, and rolls back what is not committed. Idempotent. */
+  /** Ends the transaction at the client's request, and rolls back what is not committed. */
   void end() {
+    rollbacks.acknowledge();
+    clearTransaction();
+  }
+
+  /** Idempotent. */
+  private void clearTransaction() {
     kind = Kind.AUTOCOMMIT;
     characteristics = TransactionCharacteristics.OF_SESSION;
     hasOpenedSession = false;
     hasWritten = false;
     hasSharedLocks = false;
     lossCause = null;
-    refusesAutocommitWrites = false;
     savepoints.clear();
     catalogChecks.endTransaction();
     if (heldPermits != null) {
@@ -496,9 +473,7 @@ public final class TransactionState {
   private void checkNotLost() {
     DatabaseException cause = lossCause;
     if (cause != null) {
-      throw ClusterError.CONFLICT.toException(
-          "Transaction was rolled back by an earlier error (%d: %s); restart it"
-              .formatted(cause.getCode(), cause.getMessage()));
+      throw RollbackErrors.createRepeatedError(cause);
     }
   }
 
@@ -569,7 +544,7 @@ public final class TransactionState {
   }
 
   private void endWithError(DatabaseException error, Callback<Long> callback) {
-    end();
+    clearTransaction();
     callback.onFailure(error);
   }
 

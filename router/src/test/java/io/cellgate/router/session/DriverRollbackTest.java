@@ -67,7 +67,6 @@ class DriverRollbackTest extends SessionFixture {
     connection.setAutoCommit(false);
     cluster.failures.add(refusal);
     assertBatchIsRolledBack(connection, 4, 5, 6);
-    connection.commit();
 
     assertThat(queryRow(connection, TOTAL)).isEqualTo("60");
     assertThat(server.getCounter("sql_errors_total{code=\"" + refusal.getCode() + "\"}")).isOne();

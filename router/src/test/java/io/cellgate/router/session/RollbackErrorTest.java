@@ -38,7 +38,7 @@ class RollbackErrorTest extends SessionFixture {
         connection,
         "SET position_token = '" + PositionToken.encode(TestServer.CLUSTER_ID, 1000) + "'");
     assertRolledBack(connection, TOTAL, 9001);
-    execute(connection, "COMMIT");
+    assertFails(connection, "COMMIT", 1213);
     assertThat(queryRow(server.connect(), TOTAL)).isEqualTo("60");
   }
 

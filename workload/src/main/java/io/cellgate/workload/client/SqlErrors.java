@@ -10,6 +10,7 @@ public final class SqlErrors {
   private static final Set<Integer> REFUSAL_CODES = Set.of(1205, 1213, 9001, 9002, 9003);
   private static final int OUTCOME_UNKNOWN_CODE = 9004;
   private static final int DUPLICATE_KEY_CODE = 1062;
+  private static final int LOCK_WAIT_TIMEOUT_CODE = 1205;
   private static final int CONFLICT_CODE = 1213;
   private static final Pattern ROLLBACK_CAUSE =
       Pattern.compile("Transaction was rolled back by error (\\d{4}):");
@@ -27,6 +28,12 @@ public final class SqlErrors {
   /** Returns whether the server declined the statement, which then had no effect. */
   public static boolean isRefusal(SQLException error) {
     return REFUSAL_CODES.contains(error.getErrorCode());
+  }
+
+  /** Returns whether the transaction has ended. Connector/J gives 1205 the same SQLSTATE. */
+  public static boolean isRollback(SQLException error) {
+    return String.valueOf(error.getSQLState()).startsWith("40")
+        && error.getErrorCode() != LOCK_WAIT_TIMEOUT_CODE;
   }
 
   public static boolean isDuplicateKey(SQLException error) {

@@ -88,7 +88,7 @@ final class RecordingSession implements AutoCloseable {
       }
       outcome = body.run() ? Operation.Outcome.SUCCEEDED : Operation.Outcome.ROLLED_BACK;
     } catch (SQLException e) {
-      isRolledBack = promisesRollback(e);
+      isRolledBack = SqlErrors.isRollback(e);
       boolean isDefinite = addError(e).isDefinite();
       outcome = isCommitSent && !isDefinite ? Operation.Outcome.UNKNOWN : Operation.Outcome.FAILED;
     }
@@ -182,7 +182,7 @@ final class RecordingSession implements AutoCloseable {
     try {
       append(sql, appends);
     } catch (SQLException e) {
-      if (!SqlErrors.isRefusal(e) || promisesRollback(e)) {
+      if (!SqlErrors.isRefusal(e) || SqlErrors.isRollback(e)) {
         throw e;
       }
       addError(e);
@@ -285,12 +285,10 @@ final class RecordingSession implements AutoCloseable {
     }
   }
 
-  /** A client stays with a router that answers, even a cut-off one: its answers matter most. */
-  private static boolean promisesRollback(SQLException error) {
-    return String.valueOf(error.getSQLState()).startsWith("40");
-  }
-
-  /** COMMIT tests {@code isRolledBack}: if it is not true, the history has an aborted write. */
+  /**
+   * COMMIT tests {@code isRolledBack}: if it is not true, the history has an aborted write. A
+   * client stays with a router that answers, even a cut-off one: its answers matter most.
+   */
   private void recoverConnection(boolean isRolledBack) {
     if (connection == null || errors.getLast().code() == Operation.Failure.NO_RESPONSE) {
       switchRouter();
@@ -298,8 +296,10 @@ final class RecordingSession implements AutoCloseable {
     }
     try {
       execute(isRolledBack ? "COMMIT" : "ROLLBACK");
-    } catch (SQLException _) {
-      switchRouter();
+    } catch (SQLException e) {
+      if (!SqlErrors.isRollback(e)) {
+        switchRouter();
+      }
     }
   }
 
