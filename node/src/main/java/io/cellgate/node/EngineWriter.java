@@ -5,6 +5,7 @@ import io.cellgate.node.primary.PrimaryTerm;
 import io.cellgate.node.service.MemoryBudget;
 import io.cellgate.node.service.NodeContext;
 import io.cellgate.node.service.SliceQueue;
+import io.cellgate.node.state.Fragments;
 import io.cellgate.node.state.ShardState;
 import io.cellgate.node.state.StateTransfer;
 import io.cellgate.replication.EntryId;
@@ -34,12 +35,20 @@ final class EngineWriter {
   /** The fractions of its multiples are evenly spread, however many there are. */
   private static final double GOLDEN_RATIO = 1.618033988749895;
 
+  /**
+   * Above this multiple of the history budget, versions of any age are evicted. Primaries admit no
+   * write above twice the budget, but what they have admitted can reach a follower all at once.
+   */
+  private static final double MAX_HISTORY_FACTOR = 3;
+
   private final NodeContext context;
   private final Engine engine;
   private final LongSupplier evictionLimit;
   private final StateTransfer transfer;
   private final SliceQueue queue;
   private final MemoryBudget.Account unflushedLog;
+  private final MemoryBudget.Account backlogMemory;
+  private final MemoryBudget.Account fragmentMemory;
   private long evictionTarget;
   private boolean evicting;
   private boolean flushing;
@@ -58,6 +67,8 @@ final class EngineWriter {
     this.context = context;
     this.engine = engine;
     this.unflushedLog = context.loop().openAccount(context.loop().getBudgets().unflushedLog());
+    this.backlogMemory = context.loop().openAccount(context.loop().getBudgets().evictionBacklog());
+    this.fragmentMemory = context.loop().openAccount(context.loop().getBudgets().fragments());
     // The replicas of a node start together, and must not flush together.
     double phase = context.spec().shard() * GOLDEN_RATIO % 1;
     this.lastFlushNanoTime =
@@ -66,6 +77,33 @@ final class EngineWriter {
 
   void recordApplied(LogEntry entry) {
     unflushedLog.setUsedBytes(unflushedLog.getUsedBytes() + entry.payload().length);
+    Fragments fragments = context.state().getFragments();
+    long addedBytes = fragments.getMemoryBytes() - fragmentMemory.getUsedBytes();
+    if (addedBytes > 0 && fragmentMemory.isBudgetExceeded(1, addedBytes)) {
+      // Waiting for room could deadlock. The log keeps the entry until its command is flushed.
+      long index = entry.index();
+      fragments.unloadLastPayload(() -> context.log().getCommittedEntry(index).payload());
+    }
+    fragmentMemory.setUsedBytes(fragments.getMemoryBytes());
+  }
+
+  /** Records what this replica is about to free without applying another entry. */
+  void recordBacklog() {
+    ShardState state = context.state();
+    backlogMemory.setUsedBytes(
+        state.getUnfinishedBytes() + (isBacklogged() ? state.getVersions().getMemoryBytes() : 0));
+  }
+
+  /**
+   * Returns whether applying must wait for an eviction. Each replica can exceed its limit by one
+   * command, so those that replay old entries or are far above it also wait for the others.
+   */
+  boolean isApplyBlocked() {
+    return isBacklogged()
+        || (backlogMemory.isBudgetExceeded(1, 0)
+            && context.state().findUnfinishedEntry() == null
+            && (context.state().getClosedPosition() < getClockHistoryStart()
+                || context.historyMemory().isBudgetExceeded(MAX_HISTORY_FACTOR, 0)));
   }
 
   /** Evicts the history that no read needs, sparing the snapshots that {@code primary} has open. */
@@ -93,7 +131,7 @@ final class EngineWriter {
   }
 
   private void evictStep() {
-    evicting = evictThrough(evictionTarget);
+    evicting = evictThrough(Math.min(evictionTarget, getHistoryStart()));
     if (evicting) {
       queue.enqueue(context.loop().guardTask(this::evictStep));
     }
@@ -129,7 +167,7 @@ final class EngineWriter {
   }
 
   /** Returns whether history that should have left memory fills it, so that applying must wait. */
-  boolean isBacklogged() {
+  private boolean isBacklogged() {
     VersionStore versions = context.state().getVersions();
     return versions.getMemoryBytes() > context.historyMemory().getLimitBytes(1)
         && versions.hasChangeThrough(getHistoryStart());
@@ -141,7 +179,21 @@ final class EngineWriter {
   }
 
   private long getHistoryStart() {
-    return context.state().getClosedPosition() - context.limits().historyNanos();
+    long closedPosition = context.state().getClosedPosition();
+    long memoryBytes = context.state().getVersions().getMemoryBytes();
+    if (memoryBytes > context.historyMemory().getLimitBytes(MAX_HISTORY_FACTOR)) {
+      return closedPosition;
+    }
+    long start = closedPosition - context.limits().historyNanos();
+    // Primaries limit the writes of all shards in the same seconds. Replicas that catch up are each
+    // at another time, and no read needs what is that far behind the clock.
+    return memoryBytes > context.historyMemory().getLimitBytes(1)
+        ? Math.clamp(getClockHistoryStart(), start, closedPosition)
+        : start;
+  }
+
+  private long getClockHistoryStart() {
+    return context.clock().getPosition() - context.limits().historyNanos();
   }
 
   void flushIfDue() {

@@ -23,6 +23,7 @@ import io.cellgate.storage.RowCache;
 import io.cellgate.transport.Network;
 import io.cellgate.transport.Service;
 import io.cellgate.transport.multiplex.Multiplexer;
+import io.cellgate.transport.protocol.TransactionId;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -132,21 +133,40 @@ public final class Node {
 
   /** Rolls back open transactions until the rest fit, beginning with the shard that holds most. */
   private void limitTransactionMemory() {
-    long excessBytes = -resources.limits().getOpenTransactionBytes();
-    for (Replica replica : replicasById.values()) {
-      excessBytes += replica.getTransactionBytes();
-    }
-    if (excessBytes <= 0) {
+    if (getExcessTransactionBytes() <= 0) {
       return;
     }
+    abortOversizedTransactions();
+    long excessBytes = getExcessTransactionBytes();
     List<Replica> bySize =
         replicasById.values().stream()
             .sorted(Comparator.comparingLong(Replica::getTransactionBytes))
             .toList();
     for (Replica replica : bySize.reversed()) {
       long usedBytes = replica.getTransactionBytes();
-      replica.abortLargestTransactions(excessBytes);
+      long remainingBytes = excessBytes;
+      replica.runAsPrimary(primary -> primary.abortLargestTransactions(remainingBytes));
       excessBytes -= usedBytes;
+    }
+  }
+
+  private long getExcessTransactionBytes() {
+    long excessBytes = -resources.limits().getOpenTransactionBytes();
+    for (Replica replica : replicasById.values()) {
+      excessBytes += replica.getTransactionBytes();
+    }
+    return excessBytes;
+  }
+
+  /** A transaction that exceeds the limit by itself must not get an error that invites a retry. */
+  private void abortOversizedTransactions() {
+    Map<TransactionId, Long> bytesByOwner = new HashMap<>();
+    for (Replica replica : replicasById.values()) {
+      replica.runAsPrimary(primary -> primary.addTransactionBytesTo(bytesByOwner));
+    }
+    long limitBytes = resources.limits().getOpenTransactionBytes();
+    for (Replica replica : replicasById.values()) {
+      replica.runAsPrimary(primary -> primary.abortTransactionsAbove(limitBytes, bytesByOwner));
     }
   }
 }

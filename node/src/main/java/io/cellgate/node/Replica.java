@@ -35,6 +35,7 @@ import io.cellgate.transport.protocol.ReplicaReport;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,7 +98,8 @@ public final class Replica {
     this.applyTask = scope.guardTask(this::applySlice);
     this.recoveryBudget = node.recoveryBudget();
     this.maintenanceTask = scope.guardTask(this::runMaintenance);
-    this.state = new ShardState(engine, node.rowCache());
+    this.state =
+        new ShardState(engine, node.rowCache(), scope.openAccount(node.budgets().preparedWrites()));
     clock.observe(state.getClosedPosition());
     state.getProofs().trackMissedTime(clock);
     this.transfer = new StateTransfer(loop, engine, state, this::scheduleApply);
@@ -192,10 +194,11 @@ public final class Replica {
     return primary == null ? 0 : primary.getTransactionBytes();
   }
 
-  void abortLargestTransactions(long excessBytes) {
+  /** Runs {@code action} if this replica is a primary. */
+  void runAsPrimary(Consumer<PrimaryTerm> action) {
     loop.runTask(() -> {
       if (primary != null) {
-        primary.abortLargestTransactions(excessBytes);
+        action.accept(primary);
       }
     });
   }
@@ -253,13 +256,14 @@ public final class Replica {
         .setUsedBytes(
             state.getVersions().getMemoryBytes()
                 + (primary == null ? 0 : primary.getUnappliedBytes()));
+    engineWriter.recordBacklog();
   }
 
   private boolean applyNextEntry() {
     long index = state.getApplied().index() + 1;
     if (transfer.isInstalling()
         || index > log.getCommitted().index()
-        || engineWriter.isBacklogged()) {
+        || engineWriter.isApplyBlocked()) {
       return false;
     }
     LogEntry entry = getNextEntry();

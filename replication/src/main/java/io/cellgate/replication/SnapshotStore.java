@@ -18,6 +18,9 @@ public interface SnapshotStore {
     /** Passes the next chunk to {@code callback}; an empty chunk marks the end. */
     void readChunk(Consumer<byte[]> callback);
 
+    /** Sets whether the node's rate limit applies to the next reads. At first it does. */
+    default void setThrottled(boolean throttled) {}
+
     void close();
   }
 

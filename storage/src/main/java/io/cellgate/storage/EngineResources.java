@@ -28,9 +28,6 @@ public final class EngineResources implements AutoCloseable {
   /** For flushes, and as many again for compactions. */
   private static final int MAX_BACKGROUND_THREADS = 4;
 
-  /** Each open table holds a descriptor and its top-level index. */
-  private static final int MAX_OPEN_CHECKPOINT_FILES = 32;
-
   private final Cache cache;
 
   /** Separate, so that no checkpoint evicts the blocks of point reads. */
@@ -38,6 +35,7 @@ public final class EngineResources implements AutoCloseable {
 
   private final long writeBufferBytes;
   private final int maxOpenFiles;
+  private final CheckpointDescriptors checkpointDescriptors;
 
   /** Closes and deletes databases off the event loop. It has a thread only while it is busy. */
   private final ExecutorService disposalExecutor =
@@ -56,6 +54,10 @@ public final class EngineResources implements AutoCloseable {
    *     much in all, but at least 1 MiB each; an engine has up to three while it flushes
    */
   public EngineResources(long cacheBytes, int engineCount) {
+    this(cacheBytes, engineCount, getDescriptorLimit());
+  }
+
+  EngineResources(long cacheBytes, int engineCount, long descriptorLimit) {
     if (cacheBytes <= 0 || engineCount <= 0) {
       throw new IllegalArgumentException(
           "cacheBytes and engineCount must be positive, but are %d and %d"
@@ -70,7 +72,8 @@ public final class EngineResources implements AutoCloseable {
             MIN_WRITE_BUFFER_BYTES,
             MAX_WRITE_BUFFER_BYTES);
     // The other half is left for sockets, checkpoints and the log.
-    this.maxOpenFiles = Math.clamp(getDescriptorLimit() / 2 / engineCount, 1, 1 << 20);
+    this.maxOpenFiles = Math.clamp(descriptorLimit / 2 / engineCount, 1, 1 << 20);
+    this.checkpointDescriptors = new CheckpointDescriptors(descriptorLimit, engineCount);
     int threadCount = Math.min(engineCount, MAX_BACKGROUND_THREADS);
     Env.getDefault().incBackgroundThreadsIfNeeded(threadCount, Priority.HIGH);
     Env.getDefault().incBackgroundThreadsIfNeeded(threadCount, Priority.LOW);
@@ -90,8 +93,12 @@ public final class EngineResources implements AutoCloseable {
     return RocksOptions.create(
             checkpointCache,
             MIN_WRITE_BUFFER_BYTES,
-            Math.min(maxOpenFiles, MAX_OPEN_CHECKPOINT_FILES))
+            Math.min(maxOpenFiles, CheckpointDescriptors.MAX_PER_CHECKPOINT))
         .setDisableAutoCompactions(true);
+  }
+
+  CheckpointDescriptors getCheckpointDescriptors() {
+    return checkpointDescriptors;
   }
 
   long getWriteBufferBytes() {

@@ -30,6 +30,9 @@ final class RocksCheckpoints implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RocksCheckpoints.class);
   private static final String DESCRIPTION_FILE = "DESCRIPTION";
 
+  /** The allowance for the tables that a checkpoint's own writes add. */
+  private static final int ADDED_TABLE_COUNT = 4;
+
   private final Path root;
   private final Executor disposalExecutor;
   private final OpenHandles handles;
@@ -54,21 +57,52 @@ final class RocksCheckpoints implements AutoCloseable {
   Checkpoint create(RocksDatabase source) {
     return createDirectory(path -> {
       source.linkFiles(path);
-      return new RocksCheckpoint(path, new byte[0], resources.createCheckpointOptions());
+      return openCheckpoint(
+          path,
+          new byte[0],
+          countTables(path) + ADDED_TABLE_COUNT,
+          resources::createCheckpointOptions);
     });
   }
 
   /** Compaction only moves its disjoint files out of level 0, where a scan would open them all. */
   Checkpoint createEmpty() {
     return createDirectory(path ->
-        new RocksCheckpoint(
+        openCheckpoint(
             path,
             new byte[0],
-            resources
-                .createCheckpointOptions()
-                .setCreateIfMissing(true)
-                .setDisableAutoCompactions(false)
-                .setWriteBufferSize(RocksOptions.BULK_WRITE_BUFFER_BYTES)));
+            CheckpointDescriptors.MAX_PER_CHECKPOINT,
+            () ->
+                resources
+                    .createCheckpointOptions()
+                    .setCreateIfMissing(true)
+                    .setDisableAutoCompactions(false)
+                    .setWriteBufferSize(RocksOptions.BULK_WRITE_BUFFER_BYTES)));
+  }
+
+  boolean hasSpareDescriptors() {
+    return resources.getCheckpointDescriptors().hasSpare();
+  }
+
+  private Checkpoint openCheckpoint(
+      Path path, byte[] description, long tableCount, Supplier<Options> createOptions) {
+    Runnable releaseDescriptors = resources.getCheckpointDescriptors().reserve(tableCount);
+    try {
+      RocksCheckpoint checkpoint = new RocksCheckpoint(path, description, createOptions.get());
+      checkpoint.state.setOnClosed(releaseDescriptors);
+      return checkpoint;
+    } catch (RuntimeException e) {
+      releaseDescriptors.run();
+      throw e;
+    }
+  }
+
+  private static long countTables(Path path) {
+    try {
+      return listFiles(path).stream().filter(file -> file.toString().endsWith(".sst")).count();
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot list the checkpoint " + path, e);
+    }
   }
 
   private Checkpoint createDirectory(Function<Path, Checkpoint> createCheckpoint) {
@@ -85,8 +119,8 @@ final class RocksCheckpoints implements AutoCloseable {
   }
 
   /**
-   * Opens the complete checkpoints, and deletes those that are incomplete or corrupted. Any other
-   * error is thrown, and deletes nothing.
+   * Opens the complete checkpoints, and deletes those that are incomplete, corrupted or beyond the
+   * node's file descriptors. Any other error is thrown, and deletes nothing.
    */
   void openStored() throws IOException {
     if (Files.notExists(root)) {
@@ -98,7 +132,11 @@ final class RocksCheckpoints implements AutoCloseable {
       }
       try {
         var _ =
-            new RocksCheckpoint(path, readDescription(path), resources.createCheckpointOptions());
+            openCheckpoint(
+                path, readDescription(path), countTables(path), resources::createCheckpointOptions);
+      } catch (CheckpointDescriptors.ExhaustedException e) {
+        LOGGER.warn("Deleting the checkpoint {}: {}", path, e.getMessage());
+        EngineDirectory.deleteTree(path);
       } catch (EngineCorruptedException e) {
         LOGGER.warn(
             "Deleting the checkpoint {}, which is incomplete or corrupted: {}", path, e.toString());

@@ -40,6 +40,7 @@ final class RocksDatabase implements KeyValueReader {
       new WriteOptions().setDisableWAL(true).setNoSlowdown(true);
   private final AtomicInteger referenceCount = new AtomicInteger(1);
   private volatile boolean obsolete;
+  private volatile Runnable onClosed = () -> {};
 
   /** Opens the database with one reference, and takes ownership of {@code options}. */
   RocksDatabase(Path path, Options options, Executor disposalExecutor, OpenHandles handles) {
@@ -254,6 +255,11 @@ final class RocksDatabase implements KeyValueReader {
     }
   }
 
+  /** Sets what runs once the database holds no file descriptor any more. */
+  void setOnClosed(Runnable action) {
+    onClosed = action;
+  }
+
   /** Releases a reference, and deletes the files after the last one. */
   void releaseAndDelete() {
     obsolete = true;
@@ -265,6 +271,7 @@ final class RocksDatabase implements KeyValueReader {
     blockingWrite.close();
     nonBlockingWrite.close();
     options.close();
+    onClosed.run();
     if (obsolete) {
       EngineDirectory.deleteTree(path);
     }

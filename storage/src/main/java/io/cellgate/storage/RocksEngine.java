@@ -169,6 +169,11 @@ public final class RocksEngine implements Engine {
   }
 
   @Override
+  public boolean hasSpareCheckpointDescriptors() {
+    return checkpoints.hasSpareDescriptors();
+  }
+
+  @Override
   public List<Checkpoint> getStoredCheckpoints() {
     return checkpoints.getOpen();
   }

@@ -4,6 +4,7 @@ import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.KeyRange;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
@@ -37,7 +38,7 @@ public final class VersionStore {
       List<Version> versions,
       List<Write> metadata,
       List<KeyRange> discardedRanges) {
-    long getMemoryBytes() {
+    public long getMemoryBytes() {
       long byteCount = Write.sumMemoryBytes(metadata);
       for (Version version : versions) {
         byteCount += version.write().getMemoryBytes();
@@ -111,6 +112,18 @@ public final class VersionStore {
       emptyRanges.removeKey(version.write().key());
     }
     return stagedCount == versions.size();
+  }
+
+  /** Returns the current value of a key of {@link Change#metadata}. */
+  public byte @Nullable [] getMetadata(byte[] key) {
+    for (Change change : changes.reversed()) {
+      for (Write write : change.metadata().reversed()) {
+        if (Arrays.equals(write.key(), key)) {
+          return write.value();
+        }
+      }
+    }
+    return engine.get(key);
   }
 
   /** Returns the versions of {@code key} that are still in memory. */

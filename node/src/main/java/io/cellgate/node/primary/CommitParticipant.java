@@ -5,9 +5,12 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.codec.ByteKey;
 import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.shard.LockMode;
 import io.cellgate.node.service.Call;
 import io.cellgate.node.service.NodeContext;
+import io.cellgate.node.service.PrepareBudget;
 import io.cellgate.node.state.Command;
 import io.cellgate.node.state.Fragments;
 import io.cellgate.node.state.Intent;
@@ -54,12 +57,17 @@ final class CommitParticipant {
   /** Work that waits for the entry {@code index} to be applied. */
   private record Continuation(long index, long sequence, Runnable onApplied, Runnable onDeposed) {}
 
-  /** An appended PREPARE with no appended RESOLVE. It holds its locks. */
-  private record Unresolved(LockOwner owner, List<Write> writes, long position) {}
+  /**
+   * An appended PREPARE with no appended RESOLVE. It holds its locks. {@code writes} is null if
+   * their values are not in memory.
+   */
+  private record Unresolved(
+      LockOwner owner, @Nullable List<Write> writes, long position, Cancellable reservation) {}
 
   private final NodeContext context;
   private final ShardState state;
   private final LockTable locks;
+  private final PrepareBudget prepareBudget;
   private final IntentIndex unapplied = new IntentIndex();
   private final Map<TransactionId, Long> unappliedIndexes = new HashMap<>();
   private final Map<TransactionId, Unresolved> unresolved = new HashMap<>();
@@ -87,6 +95,7 @@ final class CommitParticipant {
     this.context = context;
     this.state = context.state();
     this.locks = locks;
+    this.prepareBudget = context.loop().getBudgets().ownPrepares();
     this.pendingReplies = new PendingReplies(context.loop());
     this.appendedWatermark = state.getOutcomes().getWatermark();
     this.singleShardCommits = context.counters().getCounter("node_single_shard_commits_total");
@@ -98,7 +107,7 @@ final class CommitParticipant {
       writes.forEach(write -> locks.grant(write.key(), LockMode.EXCLUSIVE, owner));
       command.lockedKeys().forEach(key -> locks.grant(key, LockMode.EXCLUSIVE, owner));
       command.rangeLocks().forEach(lock -> locks.grant(lock, owner));
-      addUnresolved(command.id(), owner, writes, prepared.intent().getPosition());
+      addUnresolved(command, prepared.hasValues(), owner, prepared.intent().getPosition());
       if (state.isSealed(command.id())) {
         sealedIds.add(command.id());
       }
@@ -106,10 +115,19 @@ final class CommitParticipant {
     this.releasePosition = state.getClosedPosition();
   }
 
-  private void addUnresolved(TransactionId id, LockOwner owner, List<Write> writes, long position) {
+  private void addUnresolved(
+      Command.Prepare prepare, boolean hasValues, LockOwner owner, long position) {
+    List<Write> writes = hasValues ? prepare.writeSet().writes() : null;
     owner.connection = null;
-    owner.prepare = new Intent(writes, position, Intent.UNDECIDED, 0);
-    unresolved.put(id, new Unresolved(owner, writes, position));
+    owner.prepare =
+        writes == null
+            ? Intent.createUnreadable(position)
+            : new Intent(writes, position, Intent.UNDECIDED, 0);
+    Cancellable reservation =
+        context
+            .loop()
+            .holdReservation(prepareBudget.reserve(prepare.id(), prepare.getMemoryBytes()));
+    unresolved.put(prepare.id(), new Unresolved(owner, writes, position, reservation));
   }
 
   long getReleasePosition() {
@@ -168,13 +186,19 @@ final class CommitParticipant {
       locks.releaseAll(transaction.owner);
       singleShardCommits.increment();
     } else {
-      LogEntry entry =
-          appendRecord(id, transaction.createPrepare(id, writeSet, participants, locks));
+      Command.Prepare prepare = transaction.createPrepare(id, writeSet, participants, locks);
+      DatabaseException refusal = prepareBudget.findRefusal(id, prepare.getMemoryBytes());
+      if (refusal != null) {
+        locks.releaseAll(transaction.owner);
+        call.reply(new Reply.Failed(refusal));
+        return;
+      }
+      LogEntry entry = appendRecord(id, prepare);
       addUnapplied(
           entry,
           new Intent(writeSet.writes(), entry.position(), Intent.UNDECIDED, entry.index()),
           writeSet.writes());
-      addUnresolved(id, transaction.owner, writeSet.writes(), entry.position());
+      addUnresolved(prepare, /* hasValues= */ true, transaction.owner, entry.position());
       prepares.increment();
       context.loop().schedule(CLOSE_DELAY_NANOS, this::requestRecentClosedPosition);
       whenApplied(entry.index(), this::requestRecentClosedPosition, () -> {});
@@ -264,13 +288,22 @@ final class CommitParticipant {
     // The next writer of these rows must land above their commit position.
     context.clock().observe(commitPosition);
     LogEntry entry = context.log().append(new Command.Resolve(id, commitPosition).encode());
+    whenApplied(
+        entry.index(), transaction.reservation()::cancel, transaction.reservation()::cancel);
+    List<Write> writes = transaction.writes();
+    if (writes == null) {
+      // The next holder of these locks must find the values, which only the apply loads.
+      whenApplied(entry.index(), () -> releaseLocks(transaction, commitPosition), () -> {});
+      return;
+    }
     if (commitPosition != Request.Resolve.ABORTED) {
       // The outcome is already final, so no reader depends on this entry.
-      addUnapplied(
-          entry,
-          new Intent(transaction.writes(), transaction.position(), commitPosition, 0),
-          transaction.writes());
+      addUnapplied(entry, new Intent(writes, transaction.position(), commitPosition, 0), writes);
     }
+    releaseLocks(transaction, commitPosition);
+  }
+
+  private void releaseLocks(Unresolved transaction, long commitPosition) {
     releasePosition = Math.max(releasePosition, commitPosition);
     locks.releaseAll(transaction.owner());
     Objects.requireNonNull(transaction.owner().prepare).notifyWaiters();
@@ -372,6 +405,7 @@ final class CommitParticipant {
 
   void onDeposed() {
     deposed = true;
+    unresolved.values().forEach(transaction -> transaction.reservation().cancel());
     while (!continuations.isEmpty()) {
       continuations.remove().onDeposed().run();
     }

@@ -98,6 +98,7 @@ final class InDoubtRecovery {
   private final CommitParticipant commits;
   private final long termStartPosition;
   private final Map<TransactionId, StatusQuery> statusQueries = new LinkedHashMap<>();
+  private final RecoveryOrder queryOrder = new RecoveryOrder();
   private final Map<String, NodeLink> links = new LinkedHashMap<>();
 
   InDoubtRecovery(
@@ -111,15 +112,18 @@ final class InDoubtRecovery {
 
   void queryOverdueTransactions(RecoveryBudget.Share budget) {
     statusQueries.keySet().removeIf(id -> !commits.isUnresolved(id));
-    for (ShardState.Prepared prepared : context.state().getPrepared()) {
-      long ageNanos = context.clock().getPosition() - prepared.intent().getPosition();
-      if (ageNanos < getTimeoutNanos(prepared)) {
-        break;
-      }
-      if (commits.isUnresolved(prepared.command().id())) {
-        sendStatusQueries(prepared, ageNanos, budget);
-      }
-    }
+    List<ShardState.Prepared> overdue =
+        context.state().getPrepared().stream()
+            .takeWhile(prepared -> getAgeNanos(prepared) >= getTimeoutNanos(prepared))
+            .toList();
+    queryOrder.visitAll(
+        overdue,
+        budget,
+        prepared -> {
+          if (commits.isUnresolved(prepared.command().id())) {
+            sendStatusQueries(prepared, getAgeNanos(prepared), budget);
+          }
+        });
     if (statusQueries.isEmpty()) {
       stop();
     }
@@ -129,6 +133,10 @@ final class InDoubtRecovery {
     statusQueries.clear();
     links.values().forEach(NodeLink::close);
     links.clear();
+  }
+
+  private long getAgeNanos(ShardState.Prepared prepared) {
+    return context.clock().getPosition() - prepared.intent().getPosition();
   }
 
   private long getTimeoutNanos(ShardState.Prepared prepared) {
@@ -171,7 +179,8 @@ final class InDoubtRecovery {
       statusQuery.unaskedShards.remove(context.spec().shard());
       statusQuery.isFirstAttempt = false;
     }
-    while (!statusQuery.unaskedShards.isEmpty() && (!isWide || budget.hasCapacity())) {
+    int replicaCount = topology.getReplicas(context.spec().shard()).size();
+    while (!statusQuery.unaskedShards.isEmpty() && (!isWide || budget.hasCapacity(replicaCount))) {
       int shard = statusQuery.unaskedShards.removeFirst();
       int oldLinkCount = links.size();
       askShard(id, statusQuery, shard);

@@ -31,6 +31,7 @@ public final class PrimaryTerm {
   private record TransactionKey(Connection connection, TransactionId owner) {}
 
   private static final int MAX_OPEN_TRANSACTIONS = 32_768;
+  private static final int MAX_ROLLBACK_ERRORS = 256;
   private static final int MAX_SMALL_RESULT_BYTES = 16 << 10;
   private static final long LARGE_RESULT_WINDOW_NANOS = SECONDS.toNanos(5);
 
@@ -43,6 +44,10 @@ public final class PrimaryTerm {
   private final TransferGate transferGate;
   private final HistoryLeases historyLeases;
   private final Map<TransactionKey, OpenTransaction> transactions = new LinkedHashMap<>();
+
+  /** For the next request of a transaction that was too large, and rolled back between two. */
+  private final LinkedHashMap<TransactionId, Reply> rollbackErrors = new LinkedHashMap<>();
+
   private long largeResultExpiryNanoTime;
 
   public PrimaryTerm(NodeContext context, Topology topology, Network network) {
@@ -106,7 +111,7 @@ public final class PrimaryTerm {
     OpenTransaction transaction = findTransaction(call, request.owner());
     if (transaction == null) {
       if (!request.opens()) {
-        failAsLost(call);
+        failAsLost(call, request.owner());
         return;
       }
       if (!transferGate.admits(request)) {
@@ -146,7 +151,7 @@ public final class PrimaryTerm {
     } else if (commits.hasRecord(request.commitId())) {
       commits.replyWithOutcome(call, request.commitId());
     } else {
-      failAsLost(call);
+      failAsLost(call, request.owner());
     }
   }
 
@@ -214,6 +219,31 @@ public final class PrimaryTerm {
       byteCount += transaction.getMemoryBytes();
     }
     return byteCount;
+  }
+
+  /** Adds the memory of each open transaction to its entry in {@code bytesByOwner}. */
+  public void addTransactionBytesTo(Map<TransactionId, Long> bytesByOwner) {
+    for (OpenTransaction transaction : transactions.values()) {
+      bytesByOwner.merge(transaction.owner.id, transaction.getMemoryBytes(), Long::sum);
+    }
+  }
+
+  /** Rolls back the open transactions that have more than {@code limitBytes} on the whole node. */
+  public void abortTransactionsAbove(long limitBytes, Map<TransactionId, Long> bytesByOwner) {
+    Reply error =
+        new Reply.Failed(
+            ClusterError.TRANSACTION_TOO_LARGE,
+            "Rolled back: the transaction's writes and locks on the primaries of one node exceed %d bytes; split it"
+                .formatted(limitBytes));
+    for (OpenTransaction transaction : List.copyOf(transactions.values())) {
+      if (bytesByOwner.getOrDefault(transaction.owner.id, 0L) > limitBytes) {
+        abort(transaction, error);
+        rollbackErrors.put(transaction.owner.id, error);
+      }
+    }
+    while (rollbackErrors.size() > MAX_ROLLBACK_ERRORS) {
+      rollbackErrors.pollFirstEntry();
+    }
   }
 
   /** Returns the memory of the commits that are logged and not yet applied. */
@@ -297,7 +327,12 @@ public final class PrimaryTerm {
     transactions.remove(new TransactionKey(transaction.connection, transaction.owner.id));
   }
 
-  private void failAsLost(Call call) {
+  private void failAsLost(Call call, TransactionId owner) {
+    Reply error = rollbackErrors.get(owner);
+    if (error != null) {
+      call.reply(error);
+      return;
+    }
     call.fail(
         ClusterError.CONFLICT,
         "Rolled back: shard "

@@ -30,15 +30,24 @@ public final class RecoveryBudget {
   final class Share {
     private int ownRequestCount;
     private boolean requested;
+    private boolean refused;
 
-    boolean hasCapacity() {
+    /** Shares are rounded down, or those that are served first would leave none for the last. */
+    boolean hasCapacity(int count) {
       if (!requested) {
         requested = true;
         requesterCount++;
       }
-      return requestCount < MAX_REQUESTS_PER_RUN
-          && newLinkCount < MAX_NEW_LINKS_PER_RUN
-          && ownRequestCount * previousRequesterCount < MAX_REQUESTS_PER_RUN;
+      refused =
+          requestCount >= MAX_REQUESTS_PER_RUN
+              || newLinkCount >= MAX_NEW_LINKS_PER_RUN
+              || (ownRequestCount > 0
+                  && (ownRequestCount + count) * previousRequesterCount > MAX_REQUESTS_PER_RUN);
+      return !refused;
+    }
+
+    boolean wasRefused() {
+      return refused;
     }
 
     void recordRequests(int count, int createdLinkCount) {

@@ -317,8 +317,16 @@ public final class RetainedSnapshots {
     }
   }
 
+  /** Without a checkpoint an export fails, while any other snapshot stays in memory. */
+  boolean hasDescriptorsFor(RetentionOptions terms) {
+    return terms.kind() == SnapshotKind.EXPORT || engine.hasSpareCheckpointDescriptors();
+  }
+
   /** The overlay turns any engine state from the retain up to the cut into the cut itself. */
   private Optional<Checkpoint> createCheckpoint(RetainedSnapshot cut, List<Write> overlay) {
+    if (!hasDescriptorsFor(cut.terms)) {
+      return Optional.empty();
+    }
     Checkpoint checkpoint = null;
     try {
       checkpoint = engine.createCheckpoint();
@@ -348,7 +356,9 @@ public final class RetainedSnapshots {
     } else {
       checkpoint.ifPresent(Checkpoint::close);
       if (!cut.waitingCalls.isEmpty()) {
-        release(cut, "its disk is full or too slow to store the cut");
+        release(
+            cut,
+            "its disk is full or too slow to store the cut, or it has no file descriptors left");
       }
     }
   }

@@ -13,7 +13,15 @@ public final class MemoryBudget {
     this.capacityBytes = capacityBytes;
   }
 
-  Account openAccount() {
+  long getCapacityBytes() {
+    return capacityBytes;
+  }
+
+  int getAccountCount() {
+    return accountCount;
+  }
+
+  public Account openAccount() {
     accountCount++;
     return new Account();
   }
@@ -30,6 +38,13 @@ public final class MemoryBudget {
 
     public boolean isBudgetUnused() {
       return usedBytes == 0;
+    }
+
+    /**
+     * Returns whether all accounts and {@code extraBytes} exceed {@code factor} times the capacity.
+     */
+    public boolean isBudgetExceeded(double factor, long extraBytes) {
+      return usedBytes + extraBytes > (long) (capacityBytes * factor);
     }
 
     /** Records the replica's usage, which the other accounts then count. */

@@ -6,6 +6,11 @@ import io.cellgate.replication.consensus.RateLimiter;
  * The limits that hold for all replicas of a node together. See journal/node-budgets.md.
  *
  * @param history recent versions, and the commits that a primary has not applied yet
+ * @param evictionBacklog history that is over its limit and on its way into the engines; above it,
+ *     the replicas that would add to it wait
+ * @param fragments the applied entries of commands whose last entry is not applied yet
+ * @param preparedWrites the writes of the PREPAREs that have no RESOLVE
+ * @param ownPrepares those of them that the node's primaries have logged
  * @param requests large requests that are not answered yet
  * @param snapshotOverlays the versions that retained snapshots keep in memory
  * @param unflushedLog applied entries that a restart would replay; above it, engines are flushed
@@ -16,6 +21,10 @@ import io.cellgate.replication.consensus.RateLimiter;
  */
 public record NodeBudgets(
     MemoryBudget history,
+    MemoryBudget evictionBacklog,
+    MemoryBudget fragments,
+    MemoryBudget preparedWrites,
+    PrepareBudget ownPrepares,
     MemoryBudget requests,
     MemoryBudget snapshotOverlays,
     MemoryBudget unflushedLog,
@@ -33,10 +42,15 @@ public record NodeBudgets(
   private static final int MAX_STATE_IMPORTS = 8;
   private static final long STATE_SEND_BYTES_PER_SECOND = 64 << 20;
 
-  /** Returns budgets of which each one for memory has {@code memoryBytes}. */
+  /** Returns budgets whose memory is in proportion to {@code memoryBytes}. */
   public static NodeBudgets create(long memoryBytes, long nanoTime) {
+    MemoryBudget preparedWrites = new MemoryBudget(memoryBytes + memoryBytes / 4);
     return new NodeBudgets(
         new MemoryBudget(memoryBytes),
+        new MemoryBudget(memoryBytes / 2),
+        new MemoryBudget(memoryBytes / 2),
+        preparedWrites,
+        new PrepareBudget(preparedWrites),
         new MemoryBudget(memoryBytes),
         new MemoryBudget(memoryBytes),
         new MemoryBudget(MAX_UNFLUSHED_LOG_BYTES),

@@ -61,6 +61,18 @@ public final class ReplicaScope implements EventLoop {
     return permit;
   }
 
+  /**
+   * Returns a handle that cancels {@code reservation} once, at the latest when the replica stops.
+   */
+  public Cancellable holdReservation(Cancellable reservation) {
+    permits.add(reservation);
+    return () -> {
+      if (permits.remove(reservation)) {
+        reservation.cancel();
+      }
+    };
+  }
+
   /** Runs {@code task} of the replica, unless it has stopped. */
   public void runTask(Runnable task) {
     try {
@@ -88,6 +100,7 @@ public final class ReplicaScope implements EventLoop {
   public void stop(Runnable onStopped) {
     stopped = true;
     List.copyOf(permits).reversed().forEach(Cancellable::cancel);
+    permits.clear();
     accounts.forEach(MemoryBudget.Account::close);
     accounts.clear();
     onIdle = onStopped;

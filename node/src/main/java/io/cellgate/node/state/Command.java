@@ -114,6 +114,35 @@ public sealed interface Command {
     /** The first layout, which is only read. */
     static final int TAG_WITHOUT_RANGES = 2;
 
+    /** Returns the memory of the writes and the locks. */
+    public long getMemoryBytes() {
+      long byteCount =
+          Write.sumMemoryBytes(writeSet.writes())
+              + (long) (lockedKeys.size() + rangeLocks.size()) * Write.OVERHEAD_BYTES;
+      for (byte[] key : lockedKeys) {
+        byteCount += key.length;
+      }
+      for (RangeLock lock : rangeLocks) {
+        byteCount += lock.range().start().length + lock.range().end().length;
+      }
+      return byteCount;
+    }
+
+    /** Returns a copy in which each value that is not a deletion is empty. */
+    Prepare withoutValues() {
+      byte[] empty = {};
+      List<Write> writes =
+          writeSet.writes().stream()
+              .map(write -> write.value() == null ? write : new Write(write.key(), empty))
+              .toList();
+      return new Prepare(
+          id,
+          new WriteSet(writes, writeSet.discardedRanges()),
+          lockedKeys,
+          rangeLocks,
+          participants);
+    }
+
     @Override
     public int estimateBytes() {
       return writeSet.estimateBytes();

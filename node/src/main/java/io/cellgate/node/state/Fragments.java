@@ -3,6 +3,7 @@ package io.cellgate.node.state;
 import io.cellgate.core.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +18,10 @@ public final class Fragments {
 
   private static final int LAST_TAG = 7;
 
-  private final List<byte[]> payloads = new ArrayList<>();
+  private record Payload(int length, Supplier<byte[]> bytes) {}
+
+  private final List<Payload> payloads = new ArrayList<>();
+  private long memoryBytes;
 
   /** Returns the payloads of {@code command}, none of which exceeds {@code maxEntryBytes}. */
   public static List<byte[]> split(Command command, int maxEntryBytes) {
@@ -45,13 +49,26 @@ public final class Fragments {
       payloads.clear();
       return payload;
     }
-    payloads.add(payload);
+    memoryBytes = getMemoryBytes() + payload.length;
+    payloads.add(new Payload(payload.length, () -> payload));
     if (tag == MORE_TAG) {
       return null;
     }
-    ByteWriter joined = new ByteWriter(payloads.stream().mapToInt(part -> part.length - 1).sum());
-    payloads.forEach(part -> joined.writeRaw(part, 1, part.length - 1));
+    ByteWriter joined = new ByteWriter(payloads.stream().mapToInt(part -> part.length() - 1).sum());
+    payloads.forEach(part -> joined.writeRaw(part.bytes().get(), 1, part.length() - 1));
     payloads.clear();
     return joined.getBuffer();
+  }
+
+  /** Returns the size of the payloads that are in memory and wait for their command's last one. */
+  public long getMemoryBytes() {
+    return payloads.isEmpty() ? 0 : memoryBytes;
+  }
+
+  /** Frees the payload that was joined last. {@code readPayload} returns it when it is needed. */
+  public void unloadLastPayload(Supplier<byte[]> readPayload) {
+    int length = payloads.removeLast().length();
+    payloads.add(new Payload(length, readPayload));
+    memoryBytes -= length;
   }
 }

@@ -18,6 +18,7 @@ public final class Intent {
   private final long dependencyIndex;
   private final Set<Runnable> waiters = new LinkedHashSet<>();
   private long commitPosition;
+  private boolean readable = true;
 
   /** The highest cut at which a router was asked to look up the outcome. */
   private long lookupPosition;
@@ -37,11 +38,21 @@ public final class Intent {
     this.dependencyIndex = dependencyIndex;
   }
 
+  /** Creates an undecided intent whose writes are not in memory, so that reading one must wait. */
+  public static Intent createUnreadable(long position) {
+    Intent intent = new Intent(List.of(), position, UNDECIDED, 0);
+    intent.readable = false;
+    return intent;
+  }
+
   List<Write> getWrites() {
     return writes.writes();
   }
 
   public @Nullable Write findWrite(byte[] key) {
+    if (!readable) {
+      throw new Suspension.OnIntent(this);
+    }
     return writes.findWrite(key);
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.KeyValueReader;
+import io.cellgate.node.service.MemoryBudget;
 import io.cellgate.replication.ClosedPosition;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.LogEntry;
@@ -28,18 +29,24 @@ import org.jspecify.annotations.Nullable;
 
 /** The replicated state machine: what the committed log entries of a shard add up to. */
 public final class ShardState {
-  /** A committed PREPARE that has no RESOLVE yet. */
-  public record Prepared(Command.Prepare command, Intent intent) {}
+  /**
+   * A committed PREPARE that has no RESOLVE yet.
+   *
+   * @param hasValues false if the node had no memory for the values. {@code command} and {@code
+   *     intent} then have empty ones, and the RESOLVE reads them from the stored record
+   */
+  public record Prepared(Command.Prepare command, Intent intent, boolean hasValues) {}
 
   /** An entry that is partly applied. {@code command} is null if the entry is empty. */
   private record Unfinished(
-      LogEntry entry, @Nullable Command command, VersionStore.Change change) {}
+      LogEntry entry, @Nullable Command command, VersionStore.Change change, long memoryBytes) {}
 
   /** About 0.2 ms of the event loop. */
   static final int MAX_VERSIONS_PER_STEP = 256;
 
   private final Engine engine;
   private final RowCache rowCache;
+  private final MemoryBudget.Account preparedMemory;
   private final IntentIndex inDoubt = new IntentIndex();
 
   /** In ascending position. */
@@ -54,7 +61,8 @@ public final class ShardState {
   private long lastSealPosition;
   private @Nullable Unfinished unfinished;
 
-  public ShardState(Engine engine, RowCache rowCache) {
+  public ShardState(Engine engine, RowCache rowCache, MemoryBudget.Account preparedMemory) {
+    this.preparedMemory = preparedMemory;
     this.rowCache = rowCache;
     this.engine = engine;
     load();
@@ -64,6 +72,7 @@ public final class ShardState {
   public void load() {
     prepared.values().forEach(transaction -> inDoubt.remove(transaction.intent()));
     prepared.clear();
+    preparedMemory.setUsedBytes(0);
     unfinished = null;
     fragments = new Fragments();
     proofs.clearApplied();
@@ -71,11 +80,14 @@ public final class ShardState {
     versions = new VersionStore(engine, applied.index(), applied.position(), rowCache);
     outcomes = new OutcomeTable(engine, applied.position());
     proofs.recordWrite(applied.position());
-    NavigableMap<Long, Command.Prepare> stored = new TreeMap<>();
+    NavigableMap<Long, Prepared> stored = new TreeMap<>();
     MetadataKey.PREPARE.forEachEntry(
         engine,
-        (_, value) -> stored.put(value.readLong(), (Command.Prepare) Command.readFrom(value)));
-    stored.forEach(this::addPrepared);
+        (_, value) -> {
+          long position = value.readLong();
+          stored.put(position, createPrepared(position, (Command.Prepare) Command.readFrom(value)));
+        });
+    stored.values().forEach(this::addPrepared);
   }
 
   /** Returns the last entry that {@code engine} reflects. */
@@ -136,6 +148,11 @@ public final class ShardState {
     return unfinished == null ? null : unfinished.entry();
   }
 
+  /** Returns the memory of the entry that {@link #apply} has not finished. */
+  public long getUnfinishedBytes() {
+    return unfinished == null ? 0 : unfinished.memoryBytes();
+  }
+
   private Unfinished decodeEntry(LogEntry entry, byte[] payload) {
     var change =
         new VersionStore.Change(
@@ -159,11 +176,18 @@ public final class ShardState {
       Prepared transaction = requireNonNull(prepared.get(id), "RESOLVE without PREPARE");
       addWrites(
           change,
-          transaction.command().writeSet(),
+          (transaction.hasValues() ? transaction.command() : readStoredPrepare(id)).writeSet(),
           commitPosition,
           transaction.intent().getPosition());
     }
-    return new Unfinished(entry, command, change);
+    return new Unfinished(entry, command, change, change.getMemoryBytes());
+  }
+
+  private Command.Prepare readStoredPrepare(TransactionId id) {
+    byte[] record = versions.getMetadata(MetadataKey.PREPARE.getKey(id));
+    ByteReader reader = new ByteReader(requireNonNull(record, "PREPARE without record"));
+    reader.skip(Long.BYTES);
+    return (Command.Prepare) Command.readFrom(reader);
   }
 
   private void applyCommand(LogEntry entry, Command command, VersionStore.Change change) {
@@ -174,7 +198,7 @@ public final class ShardState {
         proofs.recordWrite(position);
       }
       case Command.Prepare prepare -> {
-        addPrepared(position, prepare);
+        addPrepared(createPrepared(position, prepare));
         proofs.recordWrite(position);
       }
       case Command.Resolve(TransactionId id, long commitPosition) -> {
@@ -189,6 +213,8 @@ public final class ShardState {
             .metadata()
             .add(outcomes.addLogged(id, commitPosition, transaction.command().participants()));
         inDoubt.remove(transaction.intent());
+        preparedMemory.setUsedBytes(
+            preparedMemory.getUsedBytes() - transaction.command().getMemoryBytes());
       }
       case Command.Fence(TransactionId id) -> {
         change.metadata().add(outcomes.addLogged(id, Request.Resolve.ABORTED, List.of()));
@@ -211,16 +237,24 @@ public final class ShardState {
    */
   public void recordCommit(TransactionId id, long commitPosition) {
     Prepared transaction = prepared.get(id);
-    if (transaction != null && !isSealed(id)) {
+    if (transaction != null && transaction.hasValues() && !isSealed(id)) {
       proofs.recordResolvedCommit(transaction.intent().getPosition(), commitPosition);
       transaction.intent().markCommitted(commitPosition);
     }
   }
 
-  private void addPrepared(long position, Command.Prepare prepare) {
-    Intent intent = new Intent(prepare.writeSet().writes(), position, Intent.UNDECIDED, 0);
-    inDoubt.add(intent);
-    prepared.put(prepare.id(), new Prepared(prepare, intent));
+  /** Charges {@code prepare} to the node. Waiting for room would wait for a later entry. */
+  private Prepared createPrepared(long position, Command.Prepare prepare) {
+    boolean hasValues = !preparedMemory.isBudgetExceeded(1, prepare.getMemoryBytes());
+    Command.Prepare kept = hasValues ? prepare : prepare.withoutValues();
+    preparedMemory.setUsedBytes(preparedMemory.getUsedBytes() + kept.getMemoryBytes());
+    return new Prepared(
+        kept, new Intent(kept.writeSet().writes(), position, Intent.UNDECIDED, 0), hasValues);
+  }
+
+  private void addPrepared(Prepared transaction) {
+    inDoubt.add(transaction.intent());
+    prepared.put(transaction.command().id(), transaction);
   }
 
   private static void addWrites(
@@ -306,6 +340,10 @@ public final class ShardState {
 
   public VersionStore getVersions() {
     return versions;
+  }
+
+  public Fragments getFragments() {
+    return fragments;
   }
 
   public OutcomeTable getOutcomes() {

@@ -117,6 +117,7 @@ public final class StateTransfer implements SnapshotStore {
     private final Engine.Snapshot snapshot;
     private EntryId lastEntry = EntryId.NONE;
     private byte[] nextKey = {};
+    private boolean throttled = true;
 
     ImageSource(Engine.Snapshot snapshot) {
       this.snapshot = snapshot;
@@ -136,16 +137,21 @@ public final class StateTransfer implements SnapshotStore {
     @Override
     public void readChunk(Consumer<byte[]> callback) {
       RateLimiter rate = loop.getBudgets().stateSendRate();
-      if (!rate.hasCapacity(loop.nanoTime())) {
+      if (throttled && !rate.hasCapacity(loop.nanoTime())) {
         loop.schedule(THROTTLE_DELAY_NANOS, () -> readChunk(callback));
         return;
       }
       runStep(
           this::scanChunk,
           chunk -> {
-            rate.consume(chunk.length);
+            rate.consume(throttled ? chunk.length : 0);
             callback.accept(chunk);
           });
+    }
+
+    @Override
+    public void setThrottled(boolean newThrottled) {
+      throttled = newThrottled;
     }
 
     private byte[] scanChunk() {

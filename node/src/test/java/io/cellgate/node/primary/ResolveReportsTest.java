@@ -2,6 +2,7 @@ package io.cellgate.node.primary;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.node.service.MemoryBudget;
 import io.cellgate.node.state.Command;
 import io.cellgate.node.state.ShardState;
 import io.cellgate.replication.LogEntry;
@@ -17,7 +18,9 @@ class ResolveReportsTest {
 
   @Test
   void reportConfirmsLaterCommitsHoweverManyAreInDoubt() {
-    ShardState state = new ShardState(new MemoryEngine(), new RowCache(0));
+    ShardState state =
+        new ShardState(
+            new MemoryEngine(), new RowCache(0), new MemoryBudget(1 << 30).openAccount());
     Command.WriteSet noWrites = new Command.WriteSet(List.of(), List.of());
     for (int index = 1; index <= IN_DOUBT_COUNT; index++) {
       Command prepare =

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.node.service.MemoryBudget;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.storage.Eviction;
 import io.cellgate.storage.MemoryEngine;
@@ -15,6 +16,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ShardStateTest {
   private static final byte[] KEY = {1};
@@ -30,7 +33,8 @@ class ShardStateTest {
           List.of(0, 1));
 
   private final MemoryEngine engine = new MemoryEngine();
-  private ShardState state = new ShardState(engine, new RowCache(0));
+  private ShardState state =
+      new ShardState(engine, new RowCache(0), new MemoryBudget(1 << 30).openAccount());
 
   @Test
   void prepareBlocksOnlyItsKeysAtOrAboveItsPosition() {
@@ -171,6 +175,40 @@ class ShardStateTest {
     assertThat(state.findOutcome(ID).state()).isEqualTo(Outcome.State.PREPARED);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void prepareBeyondTheBudgetKeepsItsValuesInItsRecordUntilItsResolve(boolean isStored) {
+    if (isStored) {
+      applyCommand(10, PREPARE);
+      reloadState();
+    }
+    MemoryBudget.Account memory = new MemoryBudget(0).openAccount();
+    state = new ShardState(engine, new RowCache(0), memory);
+    if (!isStored) {
+      applyCommand(10, PREPARE);
+    }
+    assertThat(memory.getUsedBytes()).isEqualTo(PREPARE.getMemoryBytes() - VALUE.length);
+    state.recordCommit(ID, 20);
+    assertThat(state.getInDoubt().findBlocking(KEY, 20).isUndecidedAt(20)).isTrue();
+
+    applyCommand(30, new Command.Resolve(ID, 20));
+    assertThat(state.getVersions().get(KEY, 20)).isEqualTo(VALUE);
+    assertThat(memory.getUsedBytes()).isZero();
+  }
+
+  @Test
+  void unloadedFragmentIsReadAgainAtTheLastOne() {
+    List<byte[]> payloads = Fragments.split(PREPARE, 16);
+    applyPayload(10, payloads.getFirst().clone());
+    assertThat(state.getFragments().getMemoryBytes()).isEqualTo(16);
+    state.getFragments().unloadLastPayload(payloads::getFirst);
+    assertThat(state.getFragments().getMemoryBytes()).isZero();
+    applyPayload(11, payloads.getLast());
+
+    applyCommand(30, new Command.Resolve(ID, 20));
+    assertThat(state.getVersions().get(KEY, 20)).isEqualTo(VALUE);
+  }
+
   private void applyCommand(long position, Command command) {
     applyPayload(position, command.encode());
   }
@@ -184,6 +222,6 @@ class ShardStateTest {
     if (eviction != null) {
       assertThat(eviction.tryWrite()).isTrue();
     }
-    state = new ShardState(engine, new RowCache(0));
+    state = new ShardState(engine, new RowCache(0), new MemoryBudget(1 << 30).openAccount());
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.runtime.EventLoop;
+import io.cellgate.node.service.MemoryBudget;
 import io.cellgate.node.service.NodeBudgets;
 import io.cellgate.node.service.ReplicaScope;
 import io.cellgate.replication.LogEntry;
@@ -38,7 +39,8 @@ class StateTransferTest {
 
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final MemoryEngine engine = new MemoryEngine();
-  private final ShardState state = new ShardState(engine, new RowCache(0));
+  private final ShardState state =
+      new ShardState(engine, new RowCache(0), new MemoryBudget(1 << 30).openAccount());
 
   @Test
   void anEvictionOfTheOldStateDoesNotReachTheInstalledOne() {

@@ -43,6 +43,9 @@ public interface ConsensusHost {
     /** Returns whether the transfer has ended, successfully or not. */
     boolean isFinished();
 
+    /** Sets whether the rate limits apply. At first they do. */
+    void setThrottled(boolean throttled);
+
     void cancel();
   }
 }

@@ -147,7 +147,8 @@ final class FollowerProgress {
   /**
    * Sends the entries, commit index and heartbeat that are due.
    *
-   * @param throttled whether committed entries from disk are subject to the catch-up rate
+   * @param throttled whether a snapshot and committed entries from disk are subject to the catch-up
+   *     rate
    */
   void sendDue(long conditionalCommitIndex, boolean throttled, long now) {
     if (snapshot != null && snapshot.isFinished()) {
@@ -157,6 +158,9 @@ final class FollowerProgress {
       }
       snapshot = null;
       nextSnapshotTime = now + SNAPSHOT_RETRY_DELAY_NANOS;
+    }
+    if (snapshot != null) {
+      snapshot.setThrottled(throttled);
     }
     boolean batchDue = now >= nextBatchTime;
     while (batchDue && nextIndex <= dueIndex && canSendEntries()) {

@@ -13,7 +13,11 @@ import io.cellgate.replication.consensus.ConsensusHost;
 import io.cellgate.replication.consensus.RateLimiter;
 import io.cellgate.transport.Connection;
 import io.cellgate.transport.Service;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Streams the state machine's image to one follower, at a limited rate. It sends an offer (term and
@@ -22,6 +26,10 @@ import java.util.concurrent.atomic.LongAdder;
  */
 public final class SnapshotSender implements ConsensusHost.SnapshotTransfer {
   static final int MAX_UNACKNOWLEDGED_CHUNKS = 8;
+
+  /** A chunk holds whole rows, so their count alone does not bound the receiver's queue. */
+  private static final int MAX_UNACKNOWLEDGED_BYTES = 2 << 20;
+
   private static final long THROTTLE_DELAY_NANOS = MILLISECONDS.toNanos(20);
 
   /** Releases the image if the receiver's disk hangs. */
@@ -38,7 +46,13 @@ public final class SnapshotSender implements ConsensusHost.SnapshotTransfer {
   /** The offer fills the window, so that no chunk is read for a receiver that refuses. */
   private int windowSize = 1;
 
-  private int unacknowledgedCount = 1;
+  /** The size of each message that has no acknowledgement, beginning with the offer. */
+  private final Deque<Integer> unacknowledgedSizes = new ArrayDeque<>(List.of(0));
+
+  /** All transfers to a node share one connection, which closes if too much is queued. */
+  private byte @Nullable [] unsentChunk;
+
+  private boolean throttled = true;
   private boolean reading;
   private boolean sentEnd;
   private boolean installed;
@@ -65,14 +79,23 @@ public final class SnapshotSender implements ConsensusHost.SnapshotTransfer {
       return;
     }
     timer.cancel();
-    if (sentEnd || unacknowledgedCount >= windowSize) {
+    if (unsentChunk != null && connection.isWritable()) {
+      sendChunk(unsentChunk);
+      unsentChunk = null;
+    }
+    if (sentEnd || isWindowFull()) {
       timer = loop.schedule(PROGRESS_TIMEOUT_NANOS, this::cancel);
-    } else if (limiter.hasCapacity(loop.nanoTime())) {
+    } else if (unsentChunk == null && (!throttled || limiter.hasCapacity(loop.nanoTime()))) {
       reading = true;
       source.readChunk(this::onChunk);
     } else {
       timer = loop.schedule(THROTTLE_DELAY_NANOS, this::sendNextChunk);
     }
+  }
+
+  private boolean isWindowFull() {
+    return unacknowledgedSizes.size() >= windowSize
+        || unacknowledgedSizes.stream().mapToLong(size -> size).sum() >= MAX_UNACKNOWLEDGED_BYTES;
   }
 
   private void onChunk(byte[] chunk) {
@@ -81,12 +104,22 @@ public final class SnapshotSender implements ConsensusHost.SnapshotTransfer {
       source.close();
       return;
     }
-    connection.send(writer -> writer.writeBytes(chunk));
-    limiter.consume(chunk.length);
-    sentBytes.add(chunk.length);
-    unacknowledgedCount++;
-    sentEnd = chunk.length == 0;
+    unsentChunk = chunk;
     sendNextChunk();
+  }
+
+  private void sendChunk(byte[] chunk) {
+    connection.send(writer -> writer.writeBytes(chunk));
+    limiter.consume(throttled ? chunk.length : 0);
+    sentBytes.add(chunk.length);
+    unacknowledgedSizes.addLast(chunk.length);
+    sentEnd = chunk.length == 0;
+  }
+
+  @Override
+  public void setThrottled(boolean newThrottled) {
+    throttled = newThrottled;
+    source.setThrottled(newThrottled);
   }
 
   @Override
@@ -120,8 +153,8 @@ public final class SnapshotSender implements ConsensusHost.SnapshotTransfer {
     @Override
     public void onMessage(ByteReader acknowledgement) {
       windowSize = MAX_UNACKNOWLEDGED_CHUNKS;
-      unacknowledgedCount--;
-      if (sentEnd && unacknowledgedCount == 0) {
+      unacknowledgedSizes.pollFirst();
+      if (sentEnd && unacknowledgedSizes.isEmpty()) {
         installed = true;
         cancel();
       }

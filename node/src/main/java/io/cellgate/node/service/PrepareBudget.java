@@ -1,0 +1,60 @@
+package io.cellgate.node.service;
+
+import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.transport.protocol.TransactionId;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Admits the PREPAREs of a node's primaries. A follower cannot refuse a PREPARE and keeps it until
+ * its RESOLVE, so each node may log only its part of what a follower can hold.
+ */
+public final class PrepareBudget {
+  /** A node hosts up to this many replicas for each of its primaries. */
+  private static final int REPLICAS_PER_PRIMARY = 5;
+
+  /** A PREPARE of at most this fraction of the limit is refused only at twice the limit. */
+  private static final int SMALL_PREPARE_DIVISOR = 256;
+
+  private final MemoryBudget preparedWrites;
+  private final Map<TransactionId, Long> bytesByTransaction = new HashMap<>();
+  private long usedBytes;
+
+  /** {@code preparedWrites} is the budget that the node has for the PREPAREs of all replicas. */
+  PrepareBudget(MemoryBudget preparedWrites) {
+    this.preparedWrites = preparedWrites;
+  }
+
+  /** Returns why a PREPARE of {@code id} that takes {@code byteCount} does not fit, or null. */
+  public @Nullable DatabaseException findRefusal(TransactionId id, long byteCount) {
+    long limitBytes =
+        preparedWrites.getCapacityBytes()
+            / Math.clamp(preparedWrites.getAccountCount(), 1, REPLICAS_PER_PRIMARY);
+    if (bytesByTransaction.getOrDefault(id, 0L) + byteCount > limitBytes) {
+      return ClusterError.TRANSACTION_TOO_LARGE.toException(
+          "Rolled back: the cross-shard transaction's writes and locks on the primaries of one node exceed %d bytes; split it"
+              .formatted(limitBytes));
+    }
+    boolean isSmall = byteCount <= limitBytes / SMALL_PREPARE_DIVISOR;
+    return usedBytes + byteCount > limitBytes * (isSmall ? 2 : 1)
+        ? ClusterError.OVERLOADED.toException(
+            "Rolled back: the cross-shard commits in progress on one node exceed %d bytes"
+                .formatted(limitBytes))
+        : null;
+  }
+
+  /** Counts a PREPARE of {@code id} until the result is cancelled, which must happen once. */
+  public Cancellable reserve(TransactionId id, long byteCount) {
+    addBytes(id, byteCount);
+    return () -> addBytes(id, -byteCount);
+  }
+
+  private void addBytes(TransactionId id, long byteCount) {
+    usedBytes += byteCount;
+    bytesByTransaction.merge(id, byteCount, Long::sum);
+    bytesByTransaction.remove(id, 0L);
+  }
+}
