@@ -65,9 +65,7 @@ final class Coercions {
         && (source.getFamily().isNumber() || type.getFamily().isNumber())) {
       return mapBranches(call, type, branch -> convert(branch, type));
     }
-    if (isMalformedParameter(operand)
-        && source.getFamily().isNumber()
-        && type.getFamily().isStringOrBytes()) {
+    if (isMalformedParameter(operand) && type.getFamily().isStringOrBytes()) {
       return convert(operand.getOperands().getFirst(), type);
     }
     if (operand instanceof ParameterSlot

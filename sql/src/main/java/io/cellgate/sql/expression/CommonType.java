@@ -59,7 +59,10 @@ final class CommonType {
       return kind == TypeKind.DECIMAL ? SqlType.ofDecimal(scale) : SqlType.of(kind, 0, 0);
     }
     boolean isUnsigned = types.stream().allMatch(SqlType::unsigned);
-    if (isUnsigned || types.stream().noneMatch(type -> type.unsigned() && type.kind() == kind)) {
+    if (isUnsigned
+        || types.stream()
+            .noneMatch(
+                type -> type.unsigned() && type.kind() == kind && !type.equals(SqlType.YEAR))) {
       return SqlType.ofInteger(kind, isUnsigned);
     }
     // A signed type needs the next width to hold the unsigned values.

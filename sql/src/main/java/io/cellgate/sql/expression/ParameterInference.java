@@ -3,6 +3,7 @@ package io.cellgate.sql.expression;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.ast.Expression.Parameter;
+import io.cellgate.sql.ast.Literal;
 import io.cellgate.sql.type.Collation;
 import io.cellgate.sql.type.SqlType;
 import io.cellgate.sql.type.TypeFamily;
@@ -131,6 +132,11 @@ public final class ParameterInference {
           assignType(unary.operand(), SqlType.BYTES);
       case Expression.Unary unary when unary.operator() == Expression.UnaryOperator.IS_NULL ->
           assignType(unary.operand(), SqlType.STRING);
+      case Expression.Aggregate(Expression.AggregateFunction function, _, Expression argument)
+          when argument != null
+              && function != Expression.AggregateFunction.SUM
+              && function != Expression.AggregateFunction.AVG ->
+          assignType(argument, SqlType.STRING);
       case Expression.Like like -> {
         assignType(like.operand(), SqlType.STRING);
         assignType(like.pattern(), SqlType.STRING);
@@ -183,11 +189,15 @@ public final class ParameterInference {
   private void inferArguments(Expression.Call call, Function<Expression, SqlType> getType) {
     List<Expression> arguments = call.arguments();
     if (call.name().equals("FIELD")) {
-      // FIELD compares by its first argument's collation, and a parameter has the connection's.
-      shareType(
-          arguments,
-          getType.andThen(type -> type.getFamily() == TypeFamily.STRING ? SqlType.STRING : type),
-          false);
+      shareType(arguments, getType, false);
+      // FIELD compares by its first argument's collation, which a parameter takes from a column.
+      if (!arguments.isEmpty()
+          && arguments.getFirst() instanceof Parameter(int index)
+          && arguments.stream()
+              .anyMatch(
+                  argument -> !(argument instanceof Parameter || argument instanceof Literal))) {
+        modes[index] = ParameterSignature.Mode.COLUMN_COLLATION;
+      }
     }
     if (call.name().equals("NULLIF")
         && arguments.size() == 2

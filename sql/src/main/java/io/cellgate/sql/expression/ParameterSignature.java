@@ -245,7 +245,7 @@ public final class ParameterSignature {
         && isText(value)) {
       // MySQL then keeps the column's collation, but with the coercibility of a literal.
       throw SqlError.unsupported(
-          "NULLIF of a parameter and a string column while another parameter has an unexpected"
+          "NULLIF or FIELD of a parameter and a string column while another parameter has an unexpected"
               + " type; add a CAST");
     }
     if (mode == Mode.INHERITED || !usesDerivedTypes) {

@@ -42,8 +42,8 @@ final class LiteralSelector {
   private boolean extracting;
   private int depth;
 
-  /** Whether the previous token is '@' or '.', after which a reserved word is a name. */
-  private boolean followsQualifier;
+  /** Whether the previous token is '@', after which a reserved word is a name. */
+  private boolean precedesVariableName;
 
   /** The depth of the outermost open parenthesis whose literals stay. */
   private int constantDepth = NO_DEPTH;
@@ -64,8 +64,8 @@ final class LiteralSelector {
 
   /** Takes the next token and returns whether it is a literal that becomes a parameter. */
   boolean acceptToken(TokenType type, int start, int end) {
-    boolean isName = followsQualifier;
-    followsQualifier = type == TokenType.SYMBOL && (text[start] == '@' || text[start] == '.');
+    boolean isName = precedesVariableName;
+    precedesVariableName = type == TokenType.SYMBOL && text[start] == '@';
     if (type == TokenType.WORD && !isName) {
       wordStart = start;
       wordEnd = end;
