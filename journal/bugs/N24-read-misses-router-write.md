@@ -22,3 +22,8 @@ of `ResilienceScenarioTest` then waited where it allows 6. So a primary that is 
 
 Beside a slow shard, reads of recent writes wait or get 9001. A report is 8 bytes longer. For its first round trip a router uses no cache, and for up to 5.2 s
 it refuses reads of a shard whose primary it cannot reach.
+
+## A bug of the fix
+
+With `-Dcellgate.raiseWhenClosed`, a read waited without end if no majority reported: that wait had relied on every stall becoming a failover. Simulator seed 1488 showed it. The wait now
+has the read's timeout (`RouterWritesScenarioTest.readThatWaitsForClosedPositionsEndsWhenNoReplicaReports`).

@@ -51,7 +51,7 @@ final class RouterWritesPolicy implements CutPolicy {
     }
     position = Math.min(position, maxPosition);
     if (monitor.isRaisingWhenClosed()) {
-      waitUntilClosed(position, callback);
+      waitUntilClosed(position, client.getLoop().nanoTime() + ReplicaCall.TIMEOUT_NANOS, callback);
     } else {
       callback.accept(position);
     }
@@ -85,14 +85,18 @@ final class RouterWritesPolicy implements CutPolicy {
     return keyHashes.length == 0;
   }
 
-  /** The wait ends, because a shard that does not advance lowers the limit or leaves the cut. */
-  private void waitUntilClosed(long position, LongConsumer callback) {
+  /** At the deadline the cut is raised anyway, so the read is refused and misses no write. */
+  private void waitUntilClosed(long position, long deadlineNanoTime, LongConsumer callback) {
     maxPosition = Math.min(maxPosition, monitor.getFailoverLimit());
     long limitedPosition = Math.min(position, maxPosition);
-    if (limitedPosition <= monitor.getLowestClosedPosition()) {
+    if (limitedPosition <= monitor.getLowestClosedPosition()
+        || client.getLoop().nanoTime() - deadlineNanoTime >= 0) {
       callback.accept(limitedPosition);
     } else {
-      client.getLoop().schedule(POLL_INTERVAL_NANOS, () -> waitUntilClosed(position, callback));
+      client
+          .getLoop()
+          .schedule(
+              POLL_INTERVAL_NANOS, () -> waitUntilClosed(position, deadlineNanoTime, callback));
     }
   }
 }

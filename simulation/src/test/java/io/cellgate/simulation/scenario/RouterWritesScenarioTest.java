@@ -181,6 +181,16 @@ final class RouterWritesScenarioTest extends Scenario {
   }
 
   @Test
+  void readThatWaitsForClosedPositionsEndsWhenNoReplicaReports() {
+    getMonitor("a").setRaisingWhenClosed(true);
+    run("a", planWrite(X));
+    cluster.getNodes(0).forEach(node -> addFault(node.pause()));
+    cluster.getNodes(1).forEach(node -> addFault(node.pause()));
+
+    assertFailedWith(run("a", planRead(Mode.CUT, X)), ClusterError.NOT_FRESH);
+  }
+
+  @Test
   void guaranteeHoldsWhenAnotherSitesRouterOrThisRouterPauses() {
     addFault(getRouter("b").pause());
     runForMillis(1000);

@@ -26,6 +26,8 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads that outlast the replicas' history, and the snapshots that they retain. */
 final class SlowScanScenarioTest extends Scenario {
@@ -67,10 +69,14 @@ final class SlowScanScenarioTest extends Scenario {
     assertThat(scan.readNextPage()).isNull();
   }
 
-  @Test
-  void scanAtAnOldCutOutlivesTheHistory() {
-    Scan scan = new Scan(Recency.ROUTER_WRITES).start();
-    scan.endStatement();
+  /** History is evicted in steps of 875 ms. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 300, 600})
+  void scanAtAnOldCutOutlivesTheHistory(int phaseMillis) {
+    writeForSeconds(8);
+    runForMillis(500 + phaseMillis);
+    Scan scan = new Scan(Recency.ROUTER_WRITES);
+    scan.readPage(ListProgram.createFullScan(0, Integer.MAX_VALUE));
     runForMillis(3000);
     writeForSeconds(3);
     runForMillis(750);
