@@ -2,36 +2,25 @@ package io.cellgate.router.session;
 
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.sql.ast.DdlStatement;
-import io.cellgate.sql.ast.Select;
-import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.ast.TableName;
 import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.metadata.MetadataQueries;
 import io.cellgate.sql.schema.TableDefinition;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The steps of SHOW and ALTER TABLE that need AUTO_INCREMENT counters, which the catalog lacks. */
 record AutoIncrementStatements(SessionState state, Responder responder) {
-  /**
-   * Passes on a metadata query as a SELECT from constant rows that have each table's next value.
-   */
-  void rewriteMetadataQuery(Statement statement, @Nullable String database, Consumer<Select> next) {
-    Consumer<Catalog> rewrite =
-        catalog ->
-            next.accept(MetadataQueries.rewrite(statement, catalog, database, state.getUser()));
-    Consumer<Catalog> readCounters =
-        catalog ->
-            state
-                .getAllocator()
-                .readNextIds(
-                    state.getCluster(),
-                    catalog,
-                    MetadataQueries.findShownTables(statement, catalog, database),
-                    Math.max(state.getPosition(), state.transaction.getSnapshotPosition()),
-                    state.transaction.beginSnapshotMetadataRead(),
-                    responder.continueWith(rewrite));
-    state.transaction.catalogChecks.readNewestCatalog(responder.continueWith(readCounters));
+  /** Returns {@code catalog} with the next value of each table that {@code query} shows. */
+  void readNextIds(StatementTemplate query, Catalog catalog, Callback<Catalog> callback) {
+    state
+        .getAllocator()
+        .readNextIds(
+            state.getCluster(),
+            catalog,
+            MetadataQueries.findShownTables(query.getStatement(), catalog, query.getDatabase()),
+            Math.max(state.getPosition(), state.transaction.getSnapshotPosition()),
+            state.transaction.beginSnapshotMetadataRead(),
+            callback);
   }
 
   /**

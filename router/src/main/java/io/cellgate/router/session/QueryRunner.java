@@ -20,6 +20,7 @@ import io.cellgate.sql.execution.Execution;
 import io.cellgate.sql.execution.ExecutionContext;
 import io.cellgate.sql.execution.RowSink;
 import io.cellgate.sql.execution.StatementResult;
+import io.cellgate.sql.metadata.MetadataQueries;
 import io.cellgate.sql.plan.Plan;
 import io.cellgate.sql.type.TypeFamily;
 import java.time.Duration;
@@ -57,6 +58,9 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
   /** Whether the catalog was read for this statement, so that it needs no check by a shard. */
   private boolean isCatalogChecked;
 
+  /** Identifies the catalog read for which the statement waits, else null. */
+  private @Nullable Object awaitedCatalogRead;
+
   private @Nullable Plan plan;
   private ResultColumns columns = ResultColumns.NONE;
   private @Nullable Execution execution;
@@ -76,6 +80,32 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
   }
 
   void run(StatementTemplate statement, @Nullable Object[] values) {
+    beginStatement(statement, values);
+    if (statement.needsCurrentCatalog()) {
+      catalogChecks.readNewestCatalog(continueWithCatalog(_ -> startAttempt()));
+    } else {
+      startAttempt();
+    }
+  }
+
+  /** Runs a metadata query as a SELECT from constant rows that have each table's next id. */
+  void runWithNextIds(StatementTemplate statement, @Nullable Object[] values) {
+    beginStatement(statement, values);
+    Consumer<Catalog> runRewritten =
+        catalog -> {
+          template =
+              StatementTemplate.of(
+                  MetadataQueries.rewrite(
+                      statement.getStatement(), catalog, statement.getDatabase(), state.getUser()));
+          startAttempt();
+        };
+    AutoIncrementStatements counters = new AutoIncrementStatements(state, responder);
+    catalogChecks.readNewestCatalog(
+        continueWithCatalog(catalog ->
+            counters.readNextIds(statement, catalog, continueWithCatalog(runRewritten))));
+  }
+
+  private void beginStatement(StatementTemplate statement, @Nullable Object[] values) {
     template = statement;
     parameters = values;
     attemptCount = 0;
@@ -87,11 +117,6 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
     if (timeoutNanos > 0) {
       timer = state.loop.loop.schedule(timeoutNanos, () -> interruptAfterTimeout(timeoutNanos));
     }
-    if (statement.needsCurrentCatalog()) {
-      catalogChecks.readNewestCatalog(continueWithCatalog(_ -> startAttempt()));
-    } else {
-      startAttempt();
-    }
   }
 
   /** Runs a query whose rows the router already has. */
@@ -102,6 +127,11 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
   /** Stops the running statement, if any, with {@code error}. */
   void interrupt(DatabaseException error) {
     if (template == null || interruption != null) {
+      return;
+    }
+    // A catalog read has its own session and can be abandoned, except in a long snapshot.
+    if (awaitedCatalogRead != null && !transaction.hasFixedCatalog()) {
+      sendError(error);
       return;
     }
     interruption = error;
@@ -296,13 +326,31 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
         && CatalogChecks.dependsOnCatalog(requireNonNull(template).getStatement());
   }
 
+  /** Returns the callback for a catalog read. It does nothing once the statement has ended. */
   private Callback<Catalog> continueWithCatalog(Consumer<Catalog> next) {
+    Object read = new Object();
+    awaitedCatalogRead = read;
     return Callback.of(
         catalog -> {
-          isCatalogChecked = true;
-          responder.runGuarded(() -> next.accept(catalog));
+          if (read.equals(awaitedCatalogRead)) {
+            awaitedCatalogRead = null;
+            isCatalogChecked = true;
+            responder.runGuarded(() -> runStep(() -> next.accept(catalog)));
+          }
         },
-        this::sendError);
+        error -> {
+          if (read.equals(awaitedCatalogRead)) {
+            sendError(error);
+          }
+        });
+  }
+
+  private void runStep(Runnable step) {
+    try {
+      step.run();
+    } catch (DatabaseException e) {
+      sendError(e);
+    }
   }
 
   /** Waits for the first row, so that the statement can be retried until then. */
@@ -320,6 +368,7 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
 
   private void clearStatement() {
     template = null;
+    awaitedCatalogRead = null;
     plan = null;
     parameters = NO_PARAMETERS;
     execution = null;

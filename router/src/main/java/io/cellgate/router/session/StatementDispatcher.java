@@ -81,9 +81,7 @@ final class StatementDispatcher {
             state.getWarnings().runCollecting(() -> executeSessionStatement(session, parameters));
         case DdlStatement ddl -> commitAndRun(() -> authorizeDdl(ddl, template.getDatabase()));
         case Statement query when MetadataQueries.showsNextIds(query, template.getDatabase()) ->
-            new AutoIncrementStatements(state, responder)
-                .rewriteMetadataQuery(
-                    query, template.getDatabase(), select -> queries.run(select, parameters));
+            queries.runWithNextIds(template, parameters);
         case ShowStatement show when show.subject() == ShowStatement.Subject.DATABASES ->
             runInDumpSnapshot(() ->
                 queries.run(

@@ -54,6 +54,7 @@ public final class Parser {
                   ? new AccountParser(tokens).parseStatement()
                   : new DdlParser(tokens, expressions).parseStatement();
           case "GRANT", "REVOKE", "FLUSH" -> new AccountParser(tokens).parseStatement();
+          case "ANALYZE" -> skipHistogram(tokens);
           case "TABLE", "VALUES" -> throw tokens.createUnsupportedError("the statement ");
           default ->
               tokens.isAt("SET", "PASSWORD")
@@ -62,6 +63,24 @@ public final class Parser {
         };
     tokens.expectEnd();
     return statement;
+  }
+
+  /**
+   * Ignores the statement with which a dump restores a histogram, since no plan uses statistics.
+   */
+  private static Statement skipHistogram(Tokens tokens) {
+    if (tokens.accept("ANALYZE", "TABLE") && tokens.isAtIdentifier()) {
+      tokens.readTableName();
+      if (tokens.accept("UPDATE", "HISTOGRAM", "ON")) {
+        tokens.readIdentifier();
+        if (tokens.accept("WITH")) {
+          tokens.readInteger(Integer.MAX_VALUE);
+          tokens.expect("BUCKETS");
+          return new SessionStatement.SetVariables(List.of());
+        }
+      }
+    }
+    throw SqlError.unsupported("ANALYZE");
   }
 
   private static Statement parseExplain(Tokens tokens, QueryParser queries) {

@@ -1,0 +1,21 @@
+package io.cellgate.router.session;
+
+import static io.cellgate.router.session.Sql.assertFails;
+import static io.cellgate.router.session.Sql.execute;
+import static io.cellgate.router.session.Sql.queryRow;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+
+class DumpHistogramTest extends SessionFixture {
+  @Test
+  void onlyHistogramStatementOfDumpIsIgnored() throws SQLException {
+    execute(
+        connection,
+        "/*!80002 ANALYZE TABLE `stock` UPDATE HISTOGRAM ON `quantity` WITH 100 BUCKETS */");
+    assertThat(queryRow(connection, TOTAL)).isEqualTo("60");
+    assertFails(connection, "ANALYZE TABLE stock", 1235);
+    assertFails(connection, "ANALYZE TABLE stock DROP HISTOGRAM ON quantity", 1235);
+  }
+}
