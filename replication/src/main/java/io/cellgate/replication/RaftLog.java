@@ -78,6 +78,7 @@ public final class RaftLog implements ReplicatedLog {
     replica =
         new LocalReplica(
             environment.getReplicaIds(),
+            environment.getReplicaSites(),
             environment.getReplicaIndex(),
             log,
             environment.clock(),

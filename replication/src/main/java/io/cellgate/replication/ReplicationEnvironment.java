@@ -30,6 +30,10 @@ public record ReplicationEnvironment(
     return topology.getReplicas(node.shard()).stream().map(ReplicaSpec::id).toList();
   }
 
+  List<String> getReplicaSites() {
+    return topology.getReplicas(node.shard()).stream().map(ReplicaSpec::site).toList();
+  }
+
   /** Returns the node that hosts the shard's replica {@code replicaIndex}. */
   public String getNodeId(int replicaIndex) {
     return topology.getReplicas(node.shard()).get(replicaIndex).nodeId();

@@ -164,6 +164,7 @@ final class Follower {
             leaseTime,
             new Stamp(replica.incarnation, replica.toProofTime(now)),
             replica.getRecoveryState(),
-            replica.isEligible()));
+            replica.isEligible(),
+            replica.countReachedReplicas()));
   }
 }

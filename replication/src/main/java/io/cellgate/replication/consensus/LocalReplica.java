@@ -1,5 +1,6 @@
 package io.cellgate.replication.consensus;
 
+import java.util.stream.IntStream;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.position.PositionClock;
@@ -24,6 +25,7 @@ public final class LocalReplica {
   private static final long MAX_ELIGIBLE_APPLY_LAG_NANOS = SECONDS.toNanos(2);
 
   final List<String> replicaIds;
+  private final List<String> replicaSites;
   final int index;
 
   final EntryLog log;
@@ -65,12 +67,14 @@ public final class LocalReplica {
   /** Creates the replica {@code index} of {@code replicaIds}, which are in order of preference. */
   public LocalReplica(
       List<String> replicaIds,
+      List<String> replicaSites,
       int index,
       EntryLog log,
       PositionClock clock,
       ConsensusHost host,
       ReplicatedLog.Listener listener) {
     this.replicaIds = replicaIds;
+    this.replicaSites = replicaSites;
     this.index = index;
     this.incarnation = host.getRandom().nextLong();
     this.log = log;
@@ -83,6 +87,26 @@ public final class LocalReplica {
 
   int getReplicaCount() {
     return replicaIds.size();
+  }
+
+  int countReachedReplicas() {
+    int count = 0;
+    for (int peer = 0; peer < getReplicaCount(); peer++) {
+      count += reaches(peer) ? 1 : 0;
+    }
+    return count;
+  }
+
+  boolean reachesAllSites() {
+    return IntStream.range(0, getReplicaCount())
+        .filter(this::reaches)
+        .mapToObj(replicaSites::get)
+        .toList()
+        .containsAll(replicaSites);
+  }
+
+  private boolean reaches(int peer) {
+    return peer == index || host.isConnected(peer);
   }
 
   /**

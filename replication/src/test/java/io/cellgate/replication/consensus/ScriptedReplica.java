@@ -52,7 +52,7 @@ final class ScriptedReplica
     log = new EntryLog(store, options, EntryId.NONE);
     store.attach(log, this);
     PositionClock clock = new PositionClock(() -> 0, 0);
-    replica = new LocalReplica(List.of("0", "1", "2", "3", "4"), index, log, clock, this, this);
+    replica = new LocalReplica(List.of("0", "1", "2", "3", "4"), List.of("a", "a", "b", "b", "c"), index, log, clock, this, this);
     if (verified) {
       replica.markVerified();
     }
