@@ -1,5 +1,6 @@
 package io.cellgate.cli.operations;
 
+import java.util.function.Predicate;
 import static io.cellgate.cli.harness.Queries.execute;
 import static io.cellgate.cli.harness.Queries.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -93,20 +94,18 @@ class HistoryConflictIT {
       cluster.startStopped();
       Waiting.waitUntil("a new primary", () -> cluster.getStatus().findPrimary(0) != null);
       cluster.resume(intactIds);
-      List<Path> markers =
-          intact.stream()
-              .map(replica -> cluster.getEngineDirectory(replica.id()).resolve("CONFLICT"))
-              .toList();
-      Waiting.waitUntil("both replicas stop", () -> markers.stream().allMatch(Files::exists));
-      cluster.kill(intactIds);
+      // The primary may learn of its revert and step down before the second replica hears from it.
+      Predicate<ReplicaSpec> hasMarker = replica -> Files.exists(getMarker(cluster, replica));
+      Waiting.waitUntil("a replica stops", () -> intact.stream().anyMatch(hasMarker));
+      String stoppedId = intact.stream().filter(hasMarker).findFirst().orElseThrow().id();
+      cluster.kill(stoppedId);
       cluster.startStopped();
-      assertThat(intact)
-          .allMatch(spec -> cluster.getStatus().getReplica(spec.id()).state() == null);
+      assertThat(cluster.getStatus().getReplica(stoppedId).state()).isNull();
 
       // The runbook's steps that continue from the intact replicas.
       cluster.kill(getNodeIds(replicas));
       Stream.of(revertedIds).forEach(cluster::wipe);
-      markers.forEach(DurableFiles::deleteTree);
+      intact.forEach(replica -> DurableFiles.deleteTree(getMarker(cluster, replica)));
       cluster.startStopped();
       cluster
           .runCommand("cluster", "force-recovery", "--shard", "0", "--accept-data-loss")
@@ -116,6 +115,10 @@ class HistoryConflictIT {
         assertThat(queryRows(connection, "SELECT id FROM t")).containsExactly("7");
       }
     }
+  }
+
+  private static Path getMarker(TestCluster cluster, ReplicaSpec replica) {
+    return cluster.getEngineDirectory(replica.id()).resolve("CONFLICT");
   }
 
   private static long getTerm(TestCluster cluster) {
