@@ -15,6 +15,6 @@ could start a recovery at any later time. The mutants are `forced-recovery-elect
 `candidate-accepts-own-older-log`.
 
 **Failed attempt.** Withdrawing the acceptance when the replica is demoted also withdrew one that was given after the alarm, which an empty node raises
-when it first hears the cluster's position.
+when it first hears the cluster's position. The request now carries that position, so that the alarm precedes the acceptance.
 
 **Cost.** The recovery waits while the newest log is unreachable. The requirement is the list that the accepting run prints; the dry run stores nothing.

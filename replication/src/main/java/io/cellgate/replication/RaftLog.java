@@ -276,7 +276,8 @@ public final class RaftLog implements ReplicatedLog {
 
   @Override
   public void acceptDataLoss(EntryId newestLast) {
-    // An alarm withdraws the acceptance, so earlier evidence must be seen first.
+    // An alarm withdraws the acceptance, so an empty node's position clock must jump first.
+    environment.clock().observe(newestLast.position());
     revertGuard.checkEvidence(loop.nanoTime());
     replica.acceptDataLoss(newestLast);
   }

@@ -67,7 +67,7 @@ public interface ReplicatedLog {
    * shard. A later call replaces an earlier one.
    *
    * @param newestLast the term and last index of the newest log among those replicas; this replica
-   *     helps elect no older log
+   *     helps elect no older log. Its position is the highest position clock in the cluster
    */
   void acceptDataLoss(EntryId newestLast);
 

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -114,11 +115,17 @@ final class ForceRecoveryCommand extends ClusterSubcommand {
     return status.getReplicas(shard).stream().filter(replica -> replica.state() != null).toList();
   }
 
-  /** Returns the term and index at which the newest running log ends. */
+  /** Returns the term and index at which the newest running log ends, with the highest clock. */
   private static EntryId findNewestLast(int shard, ClusterStatus status) {
+    long position =
+        status.replicas().stream()
+            .flatMap(replica -> Stream.ofNullable(replica.state()))
+            .mapToLong(state -> state.closedPosition() + state.lagNanos())
+            .max()
+            .orElseThrow();
     return getRunningReplicas(shard, status).stream()
         .map(replica -> requireNonNull(replica.state()).replication())
-        .map(log -> new EntryId(log.lastTerm(), log.lastIndex(), 0))
+        .map(log -> new EntryId(log.lastTerm(), log.lastIndex(), position))
         .max(EntryId.LOG_ORDER)
         .orElseThrow();
   }

@@ -1,6 +1,5 @@
 package io.cellgate.cli.operations;
 
-import java.util.function.Predicate;
 import static io.cellgate.cli.harness.Queries.execute;
 import static io.cellgate.cli.harness.Queries.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,6 +17,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

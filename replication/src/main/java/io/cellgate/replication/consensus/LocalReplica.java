@@ -1,6 +1,5 @@
 package io.cellgate.replication.consensus;
 
-import java.util.stream.IntStream;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.position.PositionClock;
@@ -13,6 +12,7 @@ import io.cellgate.replication.log.EntryLog;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** The state of this replica that outlasts roles: its log, commit point, proofs and standing. */
 public final class LocalReplica {

@@ -138,6 +138,20 @@ final class ForcedRecoveryTest {
   }
 
   @Test
+  void firstMessageWithTheClustersPositionEndsNoAcceptance() {
+    shard.runFor(5000);
+    long position = shard.getReplica(0).clock.getPosition();
+    shard.replicas.forEach(SimulatedReplica::wipe);
+    shard.invariants.expireCommits();
+    for (SimulatedReplica replica : shard.getReplicas(0, 1, 2)) {
+      replica.start();
+      replica.log.acceptDataLoss(new EntryId(0, 0, position));
+      replica.clock.observe(position);
+    }
+    shard.waitUntilHealthy();
+  }
+
+  @Test
   void suspectedRevertEndsTheAcceptance() {
     wipeReplicas(0, 1, 2, 3, 4);
     Cancellable partition = shard.isolate(shard.getReplicas(0));
