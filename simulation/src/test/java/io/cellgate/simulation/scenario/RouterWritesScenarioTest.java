@@ -181,11 +181,12 @@ final class RouterWritesScenarioTest extends Scenario {
   }
 
   @Test
+  @OneReplicaPerNode
   void readThatWaitsForClosedPositionsEndsWhenNoReplicaReports() {
     getMonitor("a").setRaisingWhenClosed(true);
+    cluster.getNodes(1).forEach(node -> addFault(node.pause()));
     run("a", planWrite(X));
     cluster.getNodes(0).forEach(node -> addFault(node.pause()));
-    cluster.getNodes(1).forEach(node -> addFault(node.pause()));
 
     assertFailedWith(run("a", planRead(Mode.CUT, X)), ClusterError.NOT_FRESH);
   }
