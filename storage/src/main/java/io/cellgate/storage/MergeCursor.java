@@ -2,6 +2,10 @@ package io.cellgate.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.function.Consumer;
+import java.util.PriorityQueue;
+import java.util.Comparator;
+import java.util.List;
 import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.KeyRange;
 import java.util.Arrays;
@@ -51,6 +55,33 @@ public final class MergeCursor implements Cursor {
   public static Cursor merge(Cursor base, Iterable<Write> writes, boolean descending) {
     Iterator<Write> remaining = writes.iterator();
     return merge(base, () -> remaining.hasNext() ? remaining.next() : null, descending);
+  }
+
+  /**
+   * Lays {@code overlays}, which share no key, over {@code base}. One cursor for each would cost a
+   * stack frame and a comparison for each overlay in every step.
+   */
+  public static Cursor mergeAll(Cursor base, List<List<Write>> overlays, boolean descending) {
+    record Head(Write write, Iterator<Write> remaining) {}
+    Comparator<Head> order = Comparator.comparing(head -> head.write().key(), KeyRange.KEY_ORDER);
+    PriorityQueue<Head> heads = new PriorityQueue<>(descending ? order.reversed() : order);
+    Consumer<Iterator<Write>> addHead =
+        remaining -> {
+          if (remaining.hasNext()) {
+            heads.add(new Head(remaining.next(), remaining));
+          }
+        };
+    overlays.forEach(writes -> addHead.accept(writes.iterator()));
+    Supplier<@Nullable Write> overlay =
+        () -> {
+          Head head = heads.poll();
+          if (head == null) {
+            return null;
+          }
+          addHead.accept(head.remaining());
+          return head.write();
+        };
+    return merge(base, overlay, descending);
   }
 
   @Override

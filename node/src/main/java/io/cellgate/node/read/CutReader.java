@@ -2,6 +2,9 @@ package io.cellgate.node.read;
 
 import static java.util.Objects.requireNonNull;
 
+import io.cellgate.storage.Write;
+import java.util.ArrayList;
+import java.util.List;
 import io.cellgate.core.codec.ByteKey;
 import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.KeyRange;
@@ -95,15 +98,15 @@ final class CutReader implements KeyValueReader {
     if (blockingPosition <= state.getResolvedPosition()) {
       return cursor;
     }
+    List<List<Write>> committedWrites = new ArrayList<>();
     for (ShardState.Prepared prepared : state.getPrepared()) {
       if (prepared.intent().isCommittedAt(position)) {
-        cursor =
-            MergeCursor.merge(
-                cursor, prepared.intent().selectWrites(range, descending), descending);
+        committedWrites.add(prepared.intent().selectWrites(range, descending));
       } else if (!prepared.intent().selectWrites(range, descending).isEmpty()) {
         checkUncertainty(prepared.intent());
       }
     }
+    cursor = MergeCursor.mergeAll(cursor, committedWrites, descending);
     return state
         .getInDoubt()
         .guard(cursor, range, descending, intent -> intent.isUndecidedAt(blockingPosition));
