@@ -33,6 +33,7 @@ public final class CatalogCache {
   private static final CutOptions SITE_CUT = new CutOptions(0, Cluster.MAX_STALENESS_NANOS);
 
   private final AtomicReference<Catalog> catalog = new AtomicReference<>(Catalog.createInitial());
+  private final CatalogDownloads downloads = new CatalogDownloads(this::getCatalog);
   private final AtomicInteger dataLossCount = new AtomicInteger();
 
   /** Notes that a forced recovery may have discarded committed writes. */
@@ -180,12 +181,25 @@ public final class CatalogCache {
             callback.onSuccess(publishCatalog(result.newest()));
           }
         };
-    CatalogReader.readStoredCatalog(
+    CatalogReader.readSmallCatalog(
         session,
         shard,
-        false,
         getCatalog(),
-        Sessions.closeBefore(session, Callback.of(onResult, callback::onFailure)));
+        Sessions.closeBefore(session, Callback.of(onResult, callback::onFailure)),
+        generation ->
+            downloads.awaitGeneration(
+                generation,
+                loop,
+                onCatalog -> downloadCatalog(session, shard, onCatalog),
+                Sessions.closeBefore(session, callback)));
+  }
+
+  private void downloadCatalog(ShardSession session, int shard, Callback<Catalog> callback) {
+    CatalogReader.readCatalog(
+        session,
+        shard,
+        getCatalog(),
+        Callback.of(read -> callback.onSuccess(publishCatalog(read)), callback::onFailure));
   }
 
   /** Returns up to {@code limit} shards that have a usable copy, from a random one on. */

@@ -1,5 +1,7 @@
 package io.cellgate.sql.catalog;
 
+import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.error.DatabaseException;
@@ -21,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 public final class CatalogReader {
   private static final int MAX_PAGE_BYTES = 256 * 1024;
 
+  /** Every connection of a router can have a page of this size in flight. */
+  private static final int SMALL_PAGE_BYTES = 16 * 1024;
+
   private final ShardSession session;
   private final Catalog known;
   private final Callback<Result> callback;
@@ -38,7 +43,7 @@ public final class CatalogReader {
     this.session = session;
     this.known = known;
     this.callback = callback;
-    this.request = createRequest(shard, lock, known.getGeneration());
+    this.request = createRequest(shard, lock, known.getGeneration(), MAX_PAGE_BYTES);
   }
 
   /** Returns the position of a cut that every shard has checked against {@code options}. */
@@ -55,7 +60,7 @@ public final class CatalogReader {
   static void readGenerations(ShardSession session, int shardCount, Callback<List<Long>> callback) {
     session.execute(
         IntStream.range(0, shardCount)
-            .mapToObj(shard -> createRequest(shard, false, Long.MAX_VALUE))
+            .mapToObj(shard -> createRequest(shard, false, Long.MAX_VALUE, 0))
             .toList(),
         Callback.of(
             pages ->
@@ -66,9 +71,9 @@ public final class CatalogReader {
             callback::onFailure));
   }
 
-  private static ShardRequest createRequest(int shard, boolean lock, long knownGeneration) {
+  private static ShardRequest createRequest(int shard, boolean lock, long knownGeneration, int pageBytes) {
     return CatalogPrograms.Kind.READ.createRequest(
-        shard, new ByteWriter().writeBoolean(lock).writeVarLong(knownGeneration).toByteArray());
+        shard, new ByteWriter().writeBoolean(lock).writeVarLong(knownGeneration).writeVarInt(pageBytes).toByteArray());
   }
 
   /** Reads the whole catalog as {@code session} sees it. */
@@ -92,6 +97,25 @@ public final class CatalogReader {
       ShardSession session, int shard, boolean lock, Catalog known, Callback<Result> callback) {
     CatalogReader reader = new CatalogReader(session, shard, lock, known, callback);
     reader.requestPage(reader.request);
+  }
+
+  /**
+   * Like {@link #readStoredCatalog} without a lock, if one small page is enough. Otherwise it keeps
+   * nothing, and passes the shard's generation to {@code onLargeCatalog} instead.
+   */
+  static void readSmallCatalog(
+      ShardSession session, int shard, Catalog known, Callback<Result> callback, LongConsumer onLargeCatalog) {
+    Consumer<Page> onPage =
+        page -> {
+          if (page.continuation() == null) {
+            new CatalogReader(session, shard, false, known, callback).acceptPage(page);
+          } else {
+            onLargeCatalog.accept(new ByteReader(page.output()).readVarLong());
+          }
+        };
+    session.execute(
+        List.of(createRequest(shard, false, known.getGeneration(), SMALL_PAGE_BYTES)),
+        Callback.of(pages -> onPage.accept(pages.getFirst()), callback::onFailure));
   }
 
   private void requestPage(ShardRequest pageRequest) {
@@ -136,6 +160,7 @@ public final class CatalogReader {
     if (generation <= reader.readVarLong()) {
       return null;
     }
+    int pageBytes = reader.readVarInt();
     KeyRange range =
         continuation == null
             ? CatalogKeys.OBJECT_RANGE
@@ -143,7 +168,7 @@ public final class CatalogReader {
     try (Cursor cursor = view.scan(range, false)) {
       cursor.stopAtTombstones();
       for (int keyCount = 0; cursor.advance(); keyCount++) {
-        if (keyCount >= ShardProgram.MAX_KEYS_PER_PAGE || output.getSize() > MAX_PAGE_BYTES) {
+        if (keyCount >= ShardProgram.MAX_KEYS_PER_PAGE || output.getSize() > pageBytes) {
           return cursor.getKey();
         }
         if (cursor.isTombstone()) {
