@@ -83,6 +83,7 @@ final class ChunkFile {
       runOperation(
           () -> {
             if (file != null) {
+              storage.descriptors.release();
               file.close();
             }
             return new byte[0];
@@ -93,12 +94,20 @@ final class ChunkFile {
 
   private FileChannel openFile() throws IOException {
     if (file == null) {
-      file =
-          FileChannel.open(
-              Files.createTempFile(storage.directory, "cellgate-cursor-", null),
-              READ,
-              WRITE,
-              DELETE_ON_CLOSE);
+      if (!storage.descriptors.tryAcquire()) {
+        throw new IOException(storage.descriptors.describeLimit());
+      }
+      try {
+        file =
+            FileChannel.open(
+                Files.createTempFile(storage.directory, "cellgate-cursor-", null),
+                READ,
+                WRITE,
+                DELETE_ON_CLOSE);
+      } catch (IOException e) {
+        storage.descriptors.release();
+        throw e;
+      }
     }
     return file;
   }

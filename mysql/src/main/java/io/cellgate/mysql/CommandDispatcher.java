@@ -35,7 +35,7 @@ final class CommandDispatcher {
   CommandDispatcher(MysqlConnection connection, ResponseWriter responses, ServerSettings settings) {
     this.connection = connection;
     this.responses = responses;
-    this.statements = new StatementTable(settings);
+    this.statements = new StatementTable(settings, connection.getMemoryBudget());
   }
 
   void dispatch(byte[] payload) {

@@ -3,6 +3,8 @@ package io.cellgate.mysql;
 import io.cellgate.core.auth.PasswordHash;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
+import io.cellgate.core.runtime.SharedBudget;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
@@ -26,6 +28,15 @@ public interface CommandHandler {
 
   /** Called before each command, with the time since the end of the previous one. */
   default void recordThinkTime(long thinkTimeNanos) {}
+
+  /** Returns the owner that a {@link SharedBudget} charges for this connection's memory. */
+  long getBudgetOwner();
+
+  /** Returns how long the client may send nothing in the middle of a command. */
+  Duration getReadTimeout();
+
+  /** Called when a command has its whole response, before the next one starts. */
+  default void finishCommand() {}
 
   /** Runs the statements in {@code payload} from {@code offset}. The handler may keep the array. */
   void executeQuery(byte[] payload, int offset);

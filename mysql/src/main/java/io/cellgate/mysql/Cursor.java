@@ -32,7 +32,7 @@ final class Cursor {
 
   Cursor(MysqlConnection connection, ServerSettings settings, ResultColumns columns) {
     this.connection = connection;
-    this.memoryBudget = settings.memoryBudget();
+    this.memoryBudget = connection.getMemoryBudget();
     this.file = new ChunkFile(settings.cursorStorage(), connection.getChannel().eventLoop());
     this.columns = columns;
   }
@@ -92,9 +92,7 @@ final class Cursor {
         responses.endFetch(StatusFlags.CURSOR_EXISTS);
         return;
       } else if (currentChunk.getRemaining() > 0) {
-        int length = currentChunk.readVarInt();
-        requestedRowCount--;
-        responses.writeRow(columns, currentChunk.getBuffer(), currentChunk.skip(length), length);
+        sendRow(responses);
       } else if (!file.isEmpty()) {
         runningOperationCount++;
         file.removeChunk(Callback.of(this::acceptChunk, this::failOperation));
@@ -116,6 +114,16 @@ final class Cursor {
     memoryBudget.release(reservedBytes);
     reservedBytes = 0;
     file.close();
+  }
+
+  private void sendRow(ResponseWriter responses) {
+    int length = currentChunk.readVarInt();
+    requestedRowCount--;
+    try {
+      responses.writeRow(columns, currentChunk.getBuffer(), currentChunk.skip(length), length);
+    } catch (DatabaseException e) {
+      failure = e;
+    }
   }
 
   private byte[] takeLastChunk() {

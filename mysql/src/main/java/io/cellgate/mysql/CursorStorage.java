@@ -12,10 +12,14 @@ public final class CursorStorage {
   /** Runs the blocking file operations. */
   final Executor executor;
 
+  final DescriptorBudget descriptors;
+
   private final long capacityBytes;
   private final AtomicLong reservedBytes = new AtomicLong();
 
-  public CursorStorage(Path directory, long capacityBytes, Executor executor) {
+  public CursorStorage(
+      Path directory, long capacityBytes, DescriptorBudget descriptors, Executor executor) {
+    this.descriptors = descriptors;
     this.directory = directory;
     this.capacityBytes = capacityBytes;
     this.executor = executor;

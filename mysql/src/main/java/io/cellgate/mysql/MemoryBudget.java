@@ -1,29 +1,28 @@
 package io.cellgate.mysql;
 
-import io.cellgate.core.error.ClusterError;
-import java.util.concurrent.atomic.AtomicLong;
+import io.cellgate.core.runtime.BudgetReservation;
+import io.cellgate.core.runtime.SharedBudget;
+import java.util.function.LongSupplier;
 
-/** Bytes that all connections of a server share for what clients make it hold. Thread-safe. */
+/** One connection's part of a server's budget, with the protocol's errors. Not thread-safe. */
 public final class MemoryBudget {
-  private final long capacityBytes;
-  private final AtomicLong reservedBytes = new AtomicLong();
+  private final BudgetReservation reservation;
 
-  public MemoryBudget(long capacityBytes) {
-    this.capacityBytes = capacityBytes;
+  MemoryBudget(SharedBudget budget, LongSupplier owner) {
+    this.reservation = new BudgetReservation(budget, owner);
   }
 
-  /** Reserves {@code byteCount}, or throws {@link ClusterError#OVERLOADED}. */
+  /** Reserves {@code byteCount}. Throws error 9002, or 1226 if a retry cannot succeed. */
   public void reserve(long byteCount) {
-    if (reservedBytes.addAndGet(byteCount) > capacityBytes) {
-      release(byteCount);
-      throw ClusterError.OVERLOADED.toException(
-          "Router is overloaded: large packets, prepared statements and user variables exceed "
-              + capacityBytes
-              + " bytes");
-    }
+    reservation.reserve(byteCount, ProtocolError.RESOURCE_LIMIT_REACHED);
   }
 
   public void release(long byteCount) {
-    reservedBytes.addAndGet(-byteCount);
+    reservation.release(byteCount);
+  }
+
+  /** Throws error 1153 if a payload that needs {@code byteCount} more can never fit. */
+  void checkPayloadLimit(long byteCount) {
+    reservation.checkLimit(byteCount, ProtocolError.PACKET_TOO_LARGE);
   }
 }

@@ -42,6 +42,7 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
   private final ServerSettings settings;
   private final ResponseBatch batch;
   private final PacketSequence sequence = new PacketSequence();
+  private final MemoryBudget memoryBudget;
   private final PacketDecoder decoder;
   private final PacketWriter packets;
   private final ResponseWriter responses;
@@ -61,6 +62,7 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
   private boolean isDumpProgram;
   private String libraryName = "";
   private Cancellable loginTimeout = Cancellable.NONE;
+  private Cancellable readTimeout = Cancellable.NONE;
   private Cancellable writeTimeout = Cancellable.NONE;
   private Cancellable idleCheck = Cancellable.NONE;
   private long lastActivityNanos;
@@ -70,8 +72,11 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
     this.id = id;
     this.settings = settings;
     this.batch = batch;
-    this.decoder = new PacketDecoder(settings.memoryBudget(), sequence);
-    this.packets = new PacketWriter(channel, sequence);
+    this.memoryBudget = new MemoryBudget(settings.memoryBudget(), this::getBudgetOwner);
+    this.decoder = new PacketDecoder(memoryBudget, sequence);
+    this.packets =
+        new PacketWriter(
+            channel, sequence, new MemoryBudget(settings.outputBudget(), this::getBudgetOwner));
     this.responses = new ResponseWriter(this, packets);
     this.authenticator = new Authenticator(this, packets, settings);
     this.dispatcher = new CommandDispatcher(this, responses, settings);
@@ -104,6 +109,10 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
   public String getTlsCipher() {
     SslHandler tls = channel.pipeline().get(SslHandler.class);
     return tls == null ? "" : tls.engine().getSession().getCipherSuite();
+  }
+
+  public MemoryBudget getMemoryBudget() {
+    return memoryBudget;
   }
 
   public ResponseWriter getResponses() {
@@ -288,6 +297,7 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
     recordActivity();
     sequence.reset();
     decoder.releaseMemory();
+    getHandler().finishCommand();
     awaitPayload();
   }
 
@@ -327,6 +337,7 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
   private void releaseResources() {
     isClosed = true;
     loginTimeout.cancel();
+    readTimeout.cancel();
     writeTimeout.cancel();
     idleCheck.cancel();
     takeInput().release();
@@ -364,11 +375,32 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
       }
       return;
     }
+    restartReadTimeout();
     // Reading continues during a command, so that a disconnect interrupts it.
     boolean hasRoom = input.readableBytes() < MAX_PIPELINED_BYTES;
     if (hasRoom != channel.config().isAutoRead()) {
       channel.config().setAutoRead(hasRoom);
     }
+  }
+
+  /** Frees the memory of a command whose sender has stalled. */
+  private void restartReadTimeout() {
+    readTimeout.cancel();
+    readTimeout =
+        decoder.isInPayload() && !isClosed
+            ? scheduleTask(getHandler().getReadTimeout(), this::closeUnlessWriting)
+            : Cancellable.NONE;
+  }
+
+  /** Input is not read while output waits, and {@link #resumeOutput} restarts the timeout. */
+  private void closeUnlessWriting() {
+    if (isWritable()) {
+      close();
+    }
+  }
+
+  private long getBudgetOwner() {
+    return getHandler().getBudgetOwner();
   }
 
   private void runBufferedCommands() {

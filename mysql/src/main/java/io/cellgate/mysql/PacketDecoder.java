@@ -21,9 +21,10 @@ final class PacketDecoder {
   private final MemoryBudget memoryBudget;
   private final PacketSequence sequence;
   private byte[] payload = EMPTY;
+  private int payloadLength;
   private int unreadByteCount;
   private boolean isInPacket;
-  private boolean isLastPacket;
+  private boolean isLastPacket = true;
   private int reservedBytes;
 
   /** Set while a refused payload is skipped, because its sender reads no error before its end. */
@@ -44,8 +45,12 @@ final class PacketDecoder {
         beginPacket(input.readIntLE(), maxPayloadBytes);
       }
       int length = Math.min(unreadByteCount, input.readableBytes());
+      if (refusal == null && payloadLength + length > payload.length) {
+        growPayload(payloadLength + length);
+      }
       if (refusal == null) {
-        input.readBytes(payload, payload.length - unreadByteCount, length);
+        input.readBytes(payload, payloadLength, length);
+        payloadLength += length;
       } else {
         input.skipBytes(length);
       }
@@ -60,7 +65,13 @@ final class PacketDecoder {
     }
     byte[] result = payload;
     payload = EMPTY;
+    payloadLength = 0;
     return result;
+  }
+
+  /** Returns whether a payload has begun and not ended. */
+  boolean isInPayload() {
+    return isInPacket || !isLastPacket;
   }
 
   /** Returns the memory of the payloads read so far to the budget. */
@@ -83,24 +94,41 @@ final class PacketDecoder {
     isLastPacket = unreadByteCount < MAX_PACKET_LENGTH;
     if (refusal == null) {
       try {
-        growPayload(maxPayloadBytes);
+        checkLength(maxPayloadBytes);
       } catch (DatabaseException e) {
-        refusal = e;
-        payload = EMPTY;
-        releaseMemory();
+        refusePayload(e);
       }
     }
   }
 
-  private void growPayload(int maxPayloadBytes) {
-    if (unreadByteCount > maxPayloadBytes - payload.length) {
+  private void checkLength(int maxPayloadBytes) {
+    if (unreadByteCount > maxPayloadBytes - payloadLength) {
       throw ProtocolError.PACKET_TOO_LARGE.toException(
           "Got a packet bigger than 'max_allowed_packet' (" + maxPayloadBytes + " bytes)");
     }
-    if (unreadByteCount > SMALL_PAYLOAD_BYTES) {
-      memoryBudget.reserve(unreadByteCount);
-      reservedBytes += unreadByteCount;
+    if (payloadLength + unreadByteCount > SMALL_PAYLOAD_BYTES) {
+      memoryBudget.checkPayloadLimit(payloadLength + unreadByteCount - reservedBytes);
     }
-    payload = Arrays.copyOf(payload, payload.length + unreadByteCount);
+  }
+
+  /** Grows with the bytes that arrive, since a header costs its sender nothing. */
+  private void growPayload(int minLength) {
+    int length = Math.clamp(2L * payload.length, minLength, payloadLength + unreadByteCount);
+    if (length > SMALL_PAYLOAD_BYTES) {
+      try {
+        memoryBudget.reserve(length - reservedBytes);
+      } catch (DatabaseException e) {
+        refusePayload(e);
+        return;
+      }
+      reservedBytes = length;
+    }
+    payload = Arrays.copyOf(payload, length);
+  }
+
+  private void refusePayload(DatabaseException error) {
+    refusal = error;
+    payload = EMPTY;
+    releaseMemory();
   }
 }

@@ -5,6 +5,7 @@ import static io.cellgate.mysql.PacketDecoder.MAX_PACKET_LENGTH;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +14,11 @@ final class PacketWriter {
   private static final int INITIAL_BUFFER_BYTES = 512;
   private static final int FLUSH_THRESHOLD_BYTES = 32 * 1024;
 
+  /** Shorter buffers are limited by the connection count and the channel's writability. */
+  private static final int SMALL_BUFFER_BYTES = 16 * 1024;
+
   private final Channel channel;
+  private final MemoryBudget outputBudget;
   private final PacketSequence sequence;
 
   /** Null between responses, so that an idle connection holds no buffer. */
@@ -22,7 +27,11 @@ final class PacketWriter {
   /** The index in {@link #buffer} after the last complete packet. */
   private int completeLength;
 
-  PacketWriter(Channel channel, PacketSequence sequence) {
+  /** What {@link #outputBudget} holds for {@link #buffer}. */
+  private int reservedBytes;
+
+  PacketWriter(Channel channel, PacketSequence sequence, MemoryBudget outputBudget) {
+    this.outputBudget = outputBudget;
     this.channel = channel;
     this.sequence = sequence;
   }
@@ -33,6 +42,21 @@ final class PacketWriter {
    */
   ByteBuf beginPacket() {
     return getBuffer().writeIntLE(0);
+  }
+
+  /**
+   * Like {@link #beginPacket}, for a payload of up to {@code maxLength} bytes that can be refused.
+   * Its memory counts against the output budget until the kernel has taken it.
+   */
+  ByteBuf beginBudgetedPacket(int maxLength) {
+    int requiredBytes = completeLength + HEADER_LENGTH + maxLength;
+    if (requiredBytes > Math.max(SMALL_BUFFER_BYTES, reservedBytes)) {
+      int capacity = Math.max(requiredBytes, 2 * FLUSH_THRESHOLD_BYTES);
+      outputBudget.reserve(capacity - reservedBytes);
+      reservedBytes = capacity;
+      getBuffer().capacity(capacity);
+    }
+    return beginPacket();
   }
 
   void endPacket() {
@@ -65,6 +89,7 @@ final class PacketWriter {
   void flush() {
     if (buffer != null) {
       sendBuffer(takeBuffer(buffer.writerIndex(completeLength)));
+      releaseAfterWrite();
     }
   }
 
@@ -91,6 +116,19 @@ final class PacketWriter {
       sendBuffer(output.readRetainedSlice(length));
     }
     output.release();
+    releaseAfterWrite();
+  }
+
+  /** Writes complete in order, and fail when the channel closes. */
+  private void releaseAfterWrite() {
+    int byteCount = reservedBytes;
+    if (byteCount > 0) {
+      reservedBytes = 0;
+      var _ =
+          channel
+              .writeAndFlush(Unpooled.EMPTY_BUFFER)
+              .addListener(_ -> outputBudget.release(byteCount));
+    }
   }
 
   private int createHeader(int length) {

@@ -21,6 +21,9 @@ public final class ResponseWriter {
   /** MySQL's C library cuts messages at 512 bytes. */
   private static final int MAX_MESSAGE_LENGTH = 512;
 
+  /** Bounds by how much the encoding of one value exceeds its text. */
+  private static final int MAX_VALUE_GROWTH_BYTES = 16;
+
   private final MysqlConnection connection;
   private final PacketWriter packets;
   private @Nullable ClientCharacterSet characterSet;
@@ -84,7 +87,10 @@ public final class ResponseWriter {
     }
   }
 
-  /** Writes a row that is given in the format of the text protocol. */
+  /**
+   * Writes a row that is given in the format of the text protocol, or throws if the output budget
+   * refuses it.
+   */
   public void writeRow(ResultColumns columns, byte[] row, int offset, int length) {
     if (cursor != null) {
       cursor.addRow(row, offset, length);
@@ -194,7 +200,8 @@ public final class ResponseWriter {
   }
 
   private void writeRowPacket(ResultColumns columns, byte[] row, int offset, int length) {
-    ByteBuf output = packets.beginPacket();
+    ByteBuf output =
+        packets.beginBudgetedPacket(length + MAX_VALUE_GROWTH_BYTES * columns.getCount());
     if (isBinary) {
       BinaryRowEncoder.writeRow(output, columns, row, offset);
     } else {

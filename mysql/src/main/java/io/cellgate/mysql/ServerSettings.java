@@ -1,5 +1,6 @@
 package io.cellgate.mysql;
 
+import io.cellgate.core.runtime.SharedBudget;
 import io.netty.handler.ssl.SslContext;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param tls null if the server does not offer TLS
  * @param maxPreparedStatements the limit for one connection
  * @param writeTimeout how long a client may leave a response unread
+ * @param memoryBudget for large payloads, prepared statements, cursors and user variables
+ * @param outputBudget for rows that clients have not read, which are in direct memory
  */
 public record ServerSettings(
     String serverVersion,
@@ -19,5 +22,6 @@ public record ServerSettings(
     int maxPreparedStatements,
     Duration loginTimeout,
     Duration writeTimeout,
-    MemoryBudget memoryBudget,
+    SharedBudget memoryBudget,
+    SharedBudget outputBudget,
     CursorStorage cursorStorage) {}

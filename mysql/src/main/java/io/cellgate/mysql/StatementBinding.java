@@ -12,6 +12,7 @@ final class StatementBinding {
 
   private final PreparedStatement statement;
   private final ServerSettings settings;
+  private final MemoryBudget memoryBudget;
 
   /** Two bytes per parameter: type and flags. Clients send them only when they change. */
   private byte @Nullable [] types;
@@ -25,10 +26,15 @@ final class StatementBinding {
   private int columnCount;
   private @Nullable Cursor cursor;
 
-  StatementBinding(PreparedStatement statement, int columnCount, ServerSettings settings) {
+  StatementBinding(
+      PreparedStatement statement,
+      int columnCount,
+      ServerSettings settings,
+      MemoryBudget memoryBudget) {
     this.columnCount = columnCount;
     this.statement = statement;
     this.settings = settings;
+    this.memoryBudget = memoryBudget;
   }
 
   PreparedStatement getStatement() {
@@ -83,7 +89,7 @@ final class StatementBinding {
         throw ProtocolError.PACKET_TOO_LARGE.toException(
             "Long data exceeds 'max_allowed_packet' (" + settings.maxPacketBytes() + " bytes)");
       }
-      settings.memoryBudget().reserve(data.length);
+      memoryBudget.reserve(data.length);
     } catch (DatabaseException e) {
       clearLongData();
       longDataError = e;
@@ -98,7 +104,7 @@ final class StatementBinding {
 
   private void clearLongData() {
     if (longData != null) {
-      settings.memoryBudget().release(longDataBytes);
+      memoryBudget.release(longDataBytes);
       longDataBytes = 0;
       longData = null;
     }

@@ -13,11 +13,13 @@ final class StatementTable {
   private record Entry(StatementBinding binding, long reservedBytes) {}
 
   private final ServerSettings settings;
+  private final MemoryBudget memoryBudget;
   private final IntObjectHashMap<Entry> entries = new IntObjectHashMap<>(2);
   private int lastId;
 
-  StatementTable(ServerSettings settings) {
+  StatementTable(ServerSettings settings, MemoryBudget memoryBudget) {
     this.settings = settings;
+    this.memoryBudget = memoryBudget;
   }
 
   /** Returns the id of the added {@code statement}, or throws if it exceeds a limit. */
@@ -31,12 +33,14 @@ final class StatementTable {
           "Prepared statement has more than " + MAX_PARAMETER_COUNT + " placeholders");
     }
     long reservedBytes = STATEMENT_OVERHEAD_BYTES + textLength + 2L * statement.getParameterCount();
-    settings.memoryBudget().reserve(reservedBytes);
+    memoryBudget.reserve(reservedBytes);
     do {
       lastId++;
     } while (lastId == 0 || entries.containsKey(lastId));
     entries.put(
-        lastId, new Entry(new StatementBinding(statement, columnCount, settings), reservedBytes));
+        lastId,
+        new Entry(
+            new StatementBinding(statement, columnCount, settings, memoryBudget), reservedBytes));
     return lastId;
   }
 
@@ -68,6 +72,6 @@ final class StatementTable {
 
   private void releaseMemory(Entry entry) {
     entry.binding().reset();
-    settings.memoryBudget().release(entry.reservedBytes());
+    memoryBudget.release(entry.reservedBytes());
   }
 }

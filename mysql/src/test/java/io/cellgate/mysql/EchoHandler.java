@@ -3,6 +3,7 @@ package io.cellgate.mysql;
 import io.cellgate.core.auth.PasswordHash;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.function.Predicate;
 /** Answers a query with its own bytes as the only row, and records prepared parameters. */
 final class EchoHandler implements CommandHandler {
   static final String PASSWORD = "secret";
+  static final Duration READ_TIMEOUT = Duration.ofSeconds(30);
   private static final ResultColumns COLUMNS =
       new ResultColumns(
           List.of(new ColumnDefinition("", "", "", "c", "", 63, 0, FieldType.BLOB, 0, 0)));
@@ -24,6 +26,7 @@ final class EchoHandler implements CommandHandler {
   /** What a prepared statement returns; null for an OK packet. */
   List<byte[]> rows;
 
+  long budgetOwner;
   int closeCount;
   private final ResponseWriter responses;
 
@@ -40,6 +43,16 @@ final class EchoHandler implements CommandHandler {
   @Override
   public void logIn(String user, String database, int collationId) {
     responses.writeOk();
+  }
+
+  @Override
+  public long getBudgetOwner() {
+    return budgetOwner;
+  }
+
+  @Override
+  public Duration getReadTimeout() {
+    return READ_TIMEOUT;
   }
 
   @Override

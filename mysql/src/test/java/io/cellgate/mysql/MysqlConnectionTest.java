@@ -104,7 +104,8 @@ class MysqlConnectionTest {
   @Test
   void largePayloadIsRefusedWhenMemoryBudgetIsExhausted() {
     WireClient client = WireClient.connect(Capabilities.DEPRECATE_EOF);
-    client.budget.reserve(WireClient.BUDGET_BYTES);
+    new MemoryBudget(client.budget, client.handler::getBudgetOwner)
+        .reserve(WireClient.BUDGET_BYTES);
     client.sendCommand(QUERY, "00");
     assertThat(client.readEchoedRow()).containsExactly(0);
     client.sendCommand(QUERY, new byte[1 << 20]);

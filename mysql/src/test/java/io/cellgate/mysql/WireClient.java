@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.runtime.SharedBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -25,7 +26,12 @@ final class WireClient {
   static final Duration LOGIN_TIMEOUT = Duration.ofSeconds(10);
 
   final EmbeddedChannel channel = new EmbeddedChannel();
-  final MemoryBudget budget = new MemoryBudget(BUDGET_BYTES);
+  final SharedBudget budget = new SharedBudget("commands", BUDGET_BYTES);
+  final SharedBudget outputBudget = new SharedBudget("unread rows", BUDGET_BYTES);
+
+  /** The limit of open files, of which the process holds none besides those of cursors. */
+  long descriptorLimit = Long.MAX_VALUE;
+
   final EchoHandler handler;
   private final ByteBuf received = Unpooled.buffer();
   private final byte[] nonce;
@@ -46,8 +52,12 @@ final class WireClient {
             LOGIN_TIMEOUT,
             Duration.ofSeconds(60),
             budget,
+            outputBudget,
             new CursorStorage(
-                Path.of(System.getProperty("java.io.tmpdir")), CURSOR_BYTES, Runnable::run));
+                Path.of(System.getProperty("java.io.tmpdir")),
+                CURSOR_BYTES,
+                new DescriptorBudget(() -> descriptorLimit, () -> 0),
+                Runnable::run));
     MysqlConnection connection =
         new MysqlConnection(channel, 7, settings, new ResponseBatch(Runnable::run));
     handler = new EchoHandler(connection.getResponses());
@@ -172,6 +182,7 @@ final class WireClient {
   void disconnect() {
     channel.finishAndReleaseAll();
     assertThat(handler.closeCount).isOne();
-    budget.reserve(BUDGET_BYTES);
+    assertThat(budget.getUsedBytes()).isZero();
+    assertThat(outputBudget.getUsedBytes()).isZero();
   }
 }

@@ -2,15 +2,15 @@ package io.cellgate.storage;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.function.Consumer;
-import java.util.PriorityQueue;
-import java.util.Comparator;
-import java.util.List;
 import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.KeyRange;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Iterator;
+import java.util.List;
 import java.util.NavigableMap;
+import java.util.PriorityQueue;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

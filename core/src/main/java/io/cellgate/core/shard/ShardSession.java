@@ -40,6 +40,9 @@ public interface ShardSession {
   /** Reports each page that a shard returns from now on. */
   default void setReadListener(ReadListener listener) {}
 
+  /** Makes {@code meter} count the pages of later batches, each as it arrives. */
+  default void setPageMeter(PageMeter meter) {}
+
   /** Makes the first batch fail with {@code error} wherever the router's cache cannot answer it. */
   default void restrictToCache(DatabaseException error) {}
 

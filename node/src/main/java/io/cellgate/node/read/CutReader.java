@@ -2,9 +2,6 @@ package io.cellgate.node.read;
 
 import static java.util.Objects.requireNonNull;
 
-import io.cellgate.storage.Write;
-import java.util.ArrayList;
-import java.util.List;
 import io.cellgate.core.codec.ByteKey;
 import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.KeyRange;
@@ -15,7 +12,10 @@ import io.cellgate.node.state.Suspension;
 import io.cellgate.storage.MergeCursor;
 import io.cellgate.storage.Version;
 import io.cellgate.storage.VersionChain;
+import io.cellgate.storage.Write;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -6,6 +6,7 @@ import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.KeyRange;
+import io.cellgate.node.service.MemoryBudget;
 import io.cellgate.node.state.Command;
 import io.cellgate.node.state.ShardState;
 import io.cellgate.replication.LogEntry;
@@ -27,17 +28,22 @@ final class CommittedPreparesTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void scanMergesAllTheirWrites(boolean descending) {
-    ShardState state = new ShardState(new MemoryEngine(), new RowCache(0));
+    ShardState state =
+        new ShardState(
+            new MemoryEngine(), new RowCache(0), new MemoryBudget(1 << 30).openAccount());
     for (int index = 1; index <= PREPARE_COUNT; index++) {
       TransactionId id = new TransactionId(index, 1);
       List<Write> writes = List.of(createWrite(index), createWrite(PREPARE_COUNT + index));
       Command.Prepare prepare =
-          new Command.Prepare(id, new Command.WriteSet(writes, List.of()), List.of(), List.of(), List.of(0, 1));
+          new Command.Prepare(
+              id, new Command.WriteSet(writes, List.of()), List.of(), List.of(), List.of(0, 1));
       state.apply(new LogEntry(1, index, index, prepare.encode()));
       state.recordCommit(id, COMMIT_POSITION);
     }
     List<Integer> keys = new ArrayList<>();
-    try (Cursor cursor = new CutReader(state, COMMIT_POSITION, 0).scan(KeyRange.ofPrefix(new byte[] {1}), descending)) {
+    try (Cursor cursor =
+        new CutReader(state, COMMIT_POSITION, 0)
+            .scan(KeyRange.ofPrefix(new byte[] {1}), descending)) {
       while (cursor.advance()) {
         keys.add(new ByteReader(cursor.getValue()).readInt());
       }
@@ -47,6 +53,8 @@ final class CommittedPreparesTest {
   }
 
   private static Write createWrite(int number) {
-    return new Write(new ByteWriter().writeByte(1).writeInt(number).toByteArray(), new ByteWriter().writeInt(number).toByteArray());
+    return new Write(
+        new ByteWriter().writeByte(1).writeInt(number).toByteArray(),
+        new ByteWriter().writeInt(number).toByteArray());
   }
 }

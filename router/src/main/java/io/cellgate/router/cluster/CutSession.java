@@ -11,6 +11,7 @@ import io.cellgate.core.shard.CutOptions.Recency;
 import io.cellgate.core.shard.Footprint;
 import io.cellgate.core.shard.Footprint.Scope;
 import io.cellgate.core.shard.Page;
+import io.cellgate.core.shard.PageMeter;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.ShardSession;
 import io.cellgate.transport.protocol.Reply;
@@ -34,6 +35,7 @@ final class CutSession implements ShardSession {
   private boolean closed;
   private @Nullable Callback<?> running;
   private @Nullable ReadListener readListener;
+  private PageMeter pageMeter = PageMeter.NONE;
   private @Nullable DatabaseException cacheMissError;
 
   /** Null until {@link #beginStatement}: each batch is then a statement of its own. */
@@ -105,11 +107,30 @@ final class CutSession implements ShardSession {
   @Override
   public void execute(List<ShardRequest> requests, Callback<List<Page>> callback) {
     new Batch<>(requests, callback) {
+      private long meteredBytes;
+
+      private Reply meterReply(Reply reply) {
+        if (reply instanceof Reply.Rows rows) {
+          int byteCount = rows.page().output().length;
+          DatabaseException error = pageMeter.addBytes(byteCount);
+          if (error != null) {
+            return new Reply.Failed(error);
+          }
+          meteredBytes += byteCount;
+        }
+        return reply;
+      }
+
       @Override
       void send(ReplicaCall.Target target, Consumer<List<Reply>> onReplies) {
+        // The pages of an earlier attempt are discarded.
+        pageMeter.addBytes(-meteredBytes);
+        meteredBytes = 0;
         ReplyCollector.collect(
             requests.size(),
-            (index, onReply) -> sendRequest(requests.get(index), target, onReply),
+            (index, onReply) ->
+                sendRequest(
+                    requests.get(index), target, reply -> onReply.accept(meterReply(reply))),
             onReplies);
       }
 
@@ -128,6 +149,11 @@ final class CutSession implements ShardSession {
   @Override
   public long getPosition() {
     return position;
+  }
+
+  @Override
+  public void setPageMeter(PageMeter meter) {
+    pageMeter = meter;
   }
 
   @Override

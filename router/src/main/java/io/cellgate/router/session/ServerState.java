@@ -3,7 +3,7 @@ package io.cellgate.router.session;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.Counters;
-import io.cellgate.mysql.MemoryBudget;
+import io.cellgate.core.runtime.SharedBudget;
 import io.cellgate.router.variables.SessionSettings;
 import io.cellgate.router.variables.SystemVariables;
 import io.cellgate.sql.ast.AccessLevel;
@@ -31,7 +31,7 @@ final class ServerState {
   final QueryResources queryResources = QueryResources.createDefault();
   final StatementCache statements = new StatementCache();
   final SessionSettings defaultSettings;
-  final MemoryBudget memoryBudget;
+  final SharedBudget memoryBudget;
   final Semaphore connectionPermits;
   final Semaphore transactionPermits;
   final Semaphore longSnapshotPermits;
@@ -48,7 +48,10 @@ final class ServerState {
     counters = new SessionCounters(processCounters);
     defaultSettings = new SessionSettings(new SystemVariables(options));
     SessionLimits limits = options.limits();
-    memoryBudget = new MemoryBudget(limits.sharedMemoryBytes());
+    memoryBudget =
+        new SharedBudget(
+            "large commands, prepared statements, cursors and user variables",
+            limits.sharedMemoryBytes());
     connectionPermits = new Semaphore(limits.maxConnections());
     transactionPermits = new Semaphore(limits.maxOpenTransactions());
     longSnapshotPermits = new Semaphore(limits.maxLongSnapshots());

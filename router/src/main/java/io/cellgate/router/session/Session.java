@@ -18,9 +18,11 @@ import io.cellgate.sql.ast.SessionStatement;
 import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.catalog.Account;
 import io.cellgate.sql.catalog.Catalog;
+import io.cellgate.sql.execution.QueryMemory;
 import io.cellgate.sql.expression.ParameterHistory;
 import io.cellgate.sql.parser.ConvertedText;
 import io.cellgate.sql.parser.NormalizedStatement;
+import io.cellgate.sql.parser.ParseCost;
 import io.cellgate.sql.parser.ParsedStatement;
 import io.cellgate.sql.parser.Parser;
 import io.cellgate.sql.type.Collation;
@@ -28,6 +30,7 @@ import io.cellgate.sql.type.Literals;
 import io.cellgate.sql.type.TextFormat;
 import io.cellgate.transport.netty.PeerLiveness;
 import java.lang.ref.WeakReference;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -46,6 +49,9 @@ final class Session implements CommandHandler {
   private final Responder responder;
   private final StatementDispatcher dispatcher;
 
+  /** The syntax tree and plan of the running statement. */
+  private final QueryMemory parseMemory;
+
   /** The account of the last password check, which {@link #logIn} follows. */
   private Principal verifiedPrincipal = Principal.NONE;
 
@@ -56,6 +62,7 @@ final class Session implements CommandHandler {
     this.transaction = state.transaction;
     this.responder = new Responder(state);
     this.dispatcher = new StatementDispatcher(state, responder);
+    this.parseMemory = server.queryResources.createParseMemory(state::getBudgetOwner);
   }
 
   @Override
@@ -108,6 +115,21 @@ final class Session implements CommandHandler {
   }
 
   @Override
+  public long getBudgetOwner() {
+    return state.getBudgetOwner();
+  }
+
+  @Override
+  public Duration getReadTimeout() {
+    return state.getSettings().getReadTimeout();
+  }
+
+  @Override
+  public void finishCommand() {
+    parseMemory.releaseAll();
+  }
+
+  @Override
   public void executeQuery(byte[] payload, int offset) {
     try {
       executeText(payload, offset);
@@ -122,12 +144,14 @@ final class Session implements CommandHandler {
     checkCharacterSet(payload, offset, payload.length);
     state.setPreparedCollation(null);
     byte[] text = Arrays.copyOfRange(payload, offset, payload.length);
+    ParseCost cost = ParseCost.measureStatement(text, 0, text.length);
+    parseMemory.setBytes(cost.getParsingBytes());
     StatementTemplate template = server.statements.getPreparedTemplate(text, state.getDatabase());
     describeColumns(
         template,
         description -> {
           state.diagnostics.finishStatement(state.diagnostics.getRowCount(), true);
-          onPrepared.accept(new Prepared(text, template), description);
+          onPrepared.accept(new Prepared(text, cost, template), description);
         });
   }
 
@@ -206,6 +230,7 @@ final class Session implements CommandHandler {
     dispatcher.interruptQuery();
     transaction.end();
     state.userVariables.clear();
+    parseMemory.releaseAll();
   }
 
   void disconnect() {
@@ -304,7 +329,10 @@ final class Session implements CommandHandler {
   }
 
   private void executeNormalized(NormalizedStatement normalized, byte[] text, int offset) {
+    ParseCost cost = ParseCost.measureStatement(text, offset, normalized.getNextOffset());
+    parseMemory.setBytes(cost.getParsingBytes());
     StatementTemplate template = server.statements.getTemplate(normalized, state.getDatabase());
+    parseMemory.setBytes(cost.getRetainedBytes());
     List<Literal> literals = normalized.getParameters();
     @Nullable Object[] parameters = new Object[literals.size()];
     for (int index = 0; index < parameters.length; index++) {
@@ -360,14 +388,16 @@ final class Session implements CommandHandler {
   /** Keeps only the text strongly, so that the statement cache bounds the memory of all plans. */
   private final class Prepared implements PreparedStatement {
     private final byte[] text;
+    private final ParseCost cost;
     private final @Nullable String database;
     private final Collation collation = state.getSettings().connectionCollation;
     private final int parameterCount;
     private final ParameterHistory parameterHistory = new ParameterHistory();
     private WeakReference<StatementTemplate> cachedTemplate;
 
-    Prepared(byte[] text, StatementTemplate template) {
+    Prepared(byte[] text, ParseCost cost, StatementTemplate template) {
       this.text = text;
+      this.cost = cost;
       this.database = template.getDatabase();
       this.parameterCount = template.getParameterCount();
       this.cachedTemplate = new WeakReference<>(template);
@@ -391,9 +421,11 @@ final class Session implements CommandHandler {
         state.parameterHistory = parameterHistory;
         StatementTemplate template = cachedTemplate.get();
         if (template == null) {
+          parseMemory.setBytes(cost.getParsingBytes());
           template = server.statements.getPreparedTemplate(text, database);
           cachedTemplate = new WeakReference<>(template);
         }
+        parseMemory.setBytes(cost.getRetainedBytes());
         responder.beginStatement(template.getStatement(), text, 0, text.length);
         dispatcher.execute(template, parameters, template.getPositionToken());
       } catch (RuntimeException e) {

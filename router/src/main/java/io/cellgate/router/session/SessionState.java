@@ -4,6 +4,7 @@ import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.position.PositionToken;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.EventLoop;
+import io.cellgate.core.runtime.SharedBudget;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.mysql.MysqlConnection;
 import io.cellgate.mysql.StateChange;
@@ -84,7 +85,7 @@ public final class SessionState implements StatementEnvironment, VariableReader 
     this.server = server;
     this.loop = loop;
     this.connection = connection;
-    this.userVariables = new UserVariables(server.memoryBudget);
+    this.userVariables = new UserVariables(connection.getMemoryBudget());
     this.settings = server.defaultSettings;
     this.transaction = new TransactionState(this);
   }
@@ -320,6 +321,11 @@ public final class SessionState implements StatementEnvironment, VariableReader 
   @Override
   public Warnings getWarnings() {
     return diagnostics.current;
+  }
+
+  @Override
+  public long getBudgetOwner() {
+    return hasAccess(AccessLevel.READ_ONLY) ? principal.accountId() : SharedBudget.RESTRICTED_OWNER;
   }
 
   @Override

@@ -1,9 +1,12 @@
 package io.cellgate.router.session;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.runtime.Counters;
+import io.cellgate.core.runtime.SharedBudget;
 import io.cellgate.mysql.CursorStorage;
+import io.cellgate.mysql.DescriptorBudget;
 import io.cellgate.mysql.MysqlConnection;
 import io.cellgate.mysql.ProtocolError;
 import io.cellgate.mysql.ServerSettings;
@@ -31,6 +34,10 @@ import org.jspecify.annotations.Nullable;
 public final class SqlServer implements AutoCloseable {
   private static final long MAX_CURSOR_BYTES = 8L << 30;
 
+  private static final long OUTPUT_BYTES = Runtime.getRuntime().maxMemory() / 4;
+  private static final long DESCRIPTOR_COUNT_INTERVAL_NANOS = SECONDS.toNanos(2);
+
+  private final DescriptorBudget descriptors = DescriptorBudget.createForProcess();
   private final ServerState server;
   private final ServerSettings settings;
   private final CatalogRefresher catalogRefresher;
@@ -57,9 +64,11 @@ public final class SqlServer implements AutoCloseable {
             limits.loginTimeout(),
             limits.writeTimeout(),
             server.memoryBudget,
+            new SharedBudget("unread rows", OUTPUT_BYTES),
             new CursorStorage(
                 Path.of(System.getProperty("java.io.tmpdir")),
                 MAX_CURSOR_BYTES,
+                descriptors,
                 Thread::startVirtualThread));
     for (int index = 0; index < loops.size(); index++) {
       loopsByChannelLoop.put(loops.get(index).loop().getExecutor(), server.loops.get(index));
@@ -93,6 +102,7 @@ public final class SqlServer implements AutoCloseable {
     listener = channel;
     catalogRefresher.start();
     server.loops.forEach(loop -> loop.loop.execute(loop::checkClients));
+    server.loops.getFirst().loop.execute(this::countDescriptors);
     return (InetSocketAddress) channel.localAddress();
   }
 
@@ -125,16 +135,30 @@ public final class SqlServer implements AutoCloseable {
     LoopState loop = requireNonNull(loopsByChannelLoop.get(channel.eventLoop()));
     int id = lastConnectionId.updateAndGet(lastId -> lastId % Integer.MAX_VALUE + 1);
     MysqlConnection connection = new MysqlConnection(channel, id, settings, loop.responseBatch);
+    if (!descriptors.tryAcquire()) {
+      refuseClient(connection, descriptors.describeLimit());
+      return;
+    }
+    var _ = channel.closeFuture().addListener(_ -> descriptors.release());
     if (server.connectionPermits.tryAcquire()) {
       server.counters.connections.increment();
       Session session = new Session(server, loop, connection);
       loop.sessions.put(id, session);
       connection.start(session);
     } else {
-      server.counters.refusedConnections.increment();
-      connection.closeWithError(
-          ProtocolError.TOO_MANY_CONNECTIONS.toException(
-              "Too many connections: the limit is " + server.options.limits().maxConnections()));
+      refuseClient(connection, "the limit is " + server.options.limits().maxConnections());
     }
+  }
+
+  private void refuseClient(MysqlConnection connection, String reason) {
+    server.counters.refusedConnections.increment();
+    connection.closeWithError(
+        ProtocolError.TOO_MANY_CONNECTIONS.toException("Too many connections: " + reason));
+  }
+
+  /** Repeats, since the connections to nodes are opened as they are needed. */
+  private void countDescriptors() {
+    Thread.startVirtualThread(descriptors::countOtherDescriptors);
+    server.loops.getFirst().loop.schedule(DESCRIPTOR_COUNT_INTERVAL_NANOS, this::countDescriptors);
   }
 }

@@ -138,6 +138,10 @@ public final class SessionSettings {
     return Duration.ofSeconds(getLong(SystemVariables.WAIT_TIMEOUT));
   }
 
+  public Duration getReadTimeout() {
+    return Duration.ofSeconds(getLong("net_read_timeout"));
+  }
+
   private long getLong(String name) {
     return (Long) requireNonNull(getValue(name));
   }

@@ -77,10 +77,14 @@ class RollbackErrorTest extends SessionFixture {
         .hasFieldOrPropertyWithValue("errorCode", 9004);
   }
 
-  /** Connects to a router that has no long snapshots and 1,000 bytes of shared memory. */
+  /**
+   * Connects to a router that has no long snapshots and under 1,000 free bytes of shared memory.
+   */
   private Connection connectWithLimits() throws SQLException {
     Duration timeout = Duration.ofMinutes(1);
-    return server.connect(
-        server.startRouter(new SessionLimits(9, 1 << 20, 9, 9, 0, timeout, timeout, 1000), null));
+    int port =
+        server.startRouter(new SessionLimits(9, 1 << 20, 9, 9, 0, timeout, timeout, 5000), null);
+    execute(server.connect(port), "SET @held = REPEAT('x', 4000)");
+    return server.connect(port);
   }
 }

@@ -1,6 +1,7 @@
 package io.cellgate.server.config;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
@@ -20,8 +21,9 @@ public record ProcessOwner(long pid) {
         getFile(config), Json.formatIndented(new ProcessOwner(ProcessHandle.current().pid())));
   }
 
+  /** A {@link ProcessHandle} is also absent when this process has no free file descriptor. */
   @JsonIgnore
   public boolean isAlive() {
-    return ProcessHandle.of(pid).isPresent();
+    return ProcessHandle.of(pid).isPresent() || Files.exists(Path.of("/proc", Long.toString(pid)));
   }
 }

@@ -1,6 +1,7 @@
 package io.cellgate.server.process;
 
 import io.cellgate.core.topology.ReplicaSpec;
+import io.cellgate.server.CommandException;
 import io.cellgate.server.admin.ProcessStatus;
 import io.cellgate.server.config.Hosts;
 import io.cellgate.server.config.ProcessConfig;
@@ -77,7 +78,11 @@ final class Supervisor {
   void runChecks() {
     oldGenerationLimit.collectIfExceeded();
     compilerPriority.lowerIfWarm();
-    controller.reloadFaults();
+    try {
+      controller.reloadFaults();
+    } catch (CommandException e) {
+      LOGGER.warn("Keeping the previous faults: {}", e.getMessage());
+    }
     if (owner != null && !owner.isAlive()) {
       LOGGER.info("Stopping, because the process that owns this temporary cluster has exited");
       context.directory().deleteRollbackRecord();

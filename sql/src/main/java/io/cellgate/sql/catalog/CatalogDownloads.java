@@ -32,7 +32,10 @@ final class CatalogDownloads {
    * result before it reports it, unless another caller's download provides one.
    */
   void awaitGeneration(
-      long generation, EventLoop loop, Consumer<Callback<Catalog>> download, Callback<Catalog> callback) {
+      long generation,
+      EventLoop loop,
+      Consumer<Callback<Catalog>> download,
+      Callback<Catalog> callback) {
     new Request(generation, loop, download, callback).run();
   }
 
@@ -62,7 +65,11 @@ final class CatalogDownloads {
     private final Callback<Catalog> callback;
     private final long startNanoTime;
 
-    Request(long generation, EventLoop loop, Consumer<Callback<Catalog>> download, Callback<Catalog> callback) {
+    Request(
+        long generation,
+        EventLoop loop,
+        Consumer<Callback<Catalog>> download,
+        Callback<Catalog> callback) {
       this.generation = generation;
       this.loop = loop;
       this.download = download;
@@ -78,7 +85,8 @@ final class CatalogDownloads {
       } else if (loop.nanoTime() - startNanoTime > MAX_WAIT_NANOS) {
         callback.onFailure(
             ClusterError.OVERLOADED.toException(
-                "Refused: the router has not read generation %d of the schema in time".formatted(generation)));
+                "Refused: the router has not read generation %d of the schema in time"
+                    .formatted(generation)));
       } else if (startOrWait(() -> loop.execute(this))) {
         download.accept(
             Callback.of(

@@ -1,7 +1,5 @@
 package io.cellgate.sql.catalog;
 
-import java.util.function.LongConsumer;
-import java.util.function.Consumer;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.error.DatabaseException;
@@ -16,6 +14,8 @@ import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.ShardSession;
 import io.cellgate.core.shard.ShardView;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -71,9 +71,15 @@ public final class CatalogReader {
             callback::onFailure));
   }
 
-  private static ShardRequest createRequest(int shard, boolean lock, long knownGeneration, int pageBytes) {
+  private static ShardRequest createRequest(
+      int shard, boolean lock, long knownGeneration, int pageBytes) {
     return CatalogPrograms.Kind.READ.createRequest(
-        shard, new ByteWriter().writeBoolean(lock).writeVarLong(knownGeneration).writeVarInt(pageBytes).toByteArray());
+        shard,
+        new ByteWriter()
+            .writeBoolean(lock)
+            .writeVarLong(knownGeneration)
+            .writeVarInt(pageBytes)
+            .toByteArray());
   }
 
   /** Reads the whole catalog as {@code session} sees it. */
@@ -104,7 +110,11 @@ public final class CatalogReader {
    * nothing, and passes the shard's generation to {@code onLargeCatalog} instead.
    */
   static void readSmallCatalog(
-      ShardSession session, int shard, Catalog known, Callback<Result> callback, LongConsumer onLargeCatalog) {
+      ShardSession session,
+      int shard,
+      Catalog known,
+      Callback<Result> callback,
+      LongConsumer onLargeCatalog) {
     Consumer<Page> onPage =
         page -> {
           if (page.continuation() == null) {

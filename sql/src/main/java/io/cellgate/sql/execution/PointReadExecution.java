@@ -88,7 +88,12 @@ final class PointReadExecution implements Execution, Callback<List<Page>>, Acces
     } else if (row.length == 0) {
       callback.onSuccess(NO_ROW);
     } else {
-      sink.writeRow(row, 0, row.length);
+      try {
+        sink.writeRow(row, 0, row.length);
+      } catch (DatabaseException e) {
+        callback.onFailure(e);
+        return;
+      }
       callback.onSuccess(ONE_ROW);
     }
   }

@@ -8,6 +8,7 @@ import io.cellgate.core.shard.Transaction;
 import io.cellgate.sql.plan.EncodedProgram;
 import io.cellgate.sql.plan.Operation;
 import io.cellgate.sql.program.Aggregation;
+import io.cellgate.sql.program.DeferredPages;
 import io.cellgate.sql.program.EncodedRow;
 import io.cellgate.sql.program.PageLimits;
 import io.cellgate.sql.program.ProgramDecoder;
@@ -126,11 +127,13 @@ final class QueryCursor {
     EncodedProgram program = query.encodedProgram();
     PageLimits pageLimits = program.scalePageLimits(context.getPageLimits(spansByShard.size()));
     @Nullable Object[] parameters = program.selectParameters(context.parameters());
+    int pageBytes =
+        spansByShard.size() > 1 ? getMaxBatchBytes() / spansByShard.size() : DeferredPages.NO_LIMIT;
     spansByShard.forEach((shard, spans) -> {
       byte[] arguments = new ScanArguments(pageLimits, endIndex, spans, parameters).encode();
       execution.memory.addBytes(arguments.length);
       ShardRequest request = new ShardRequest(shard, program.bytes(), arguments, null);
-      streams.add(new ShardStream(request, execution.memory));
+      streams.add(new ShardStream(request, pageBytes, execution.memory));
     });
   }
 
@@ -162,7 +165,13 @@ final class QueryCursor {
         : new ShardConcatenation(streams);
   }
 
+  private int getMaxBatchBytes() {
+    return execution.context.environment().getResources().getMaxBatchBytes();
+  }
+
+  /** The first batch goes to every shard, as the choice and retention of the cut require. */
   private void fetchPages() {
+    long freeBytes = getMaxBatchBytes();
     List<ShardStream> fetched = new ArrayList<>(streams.size());
     List<ShardRequest> requests = new ArrayList<>(streams.size());
     boolean isLast = endsStatement;
@@ -170,7 +179,10 @@ final class QueryCursor {
       ShardRequest request = stream.getRequestToSend();
       if (request == null) {
         isLast &= stream.isFinished();
+      } else if (stream.getMaxPageBytes() > freeBytes && !fetched.isEmpty()) {
+        isLast = false;
       } else {
+        freeBytes -= stream.getMaxPageBytes();
         fetched.add(stream);
         requests.add(request);
       }

@@ -1,9 +1,8 @@
 package io.cellgate.sql.execution;
 
-import io.cellgate.core.error.ClusterError;
-import io.cellgate.sql.SqlError;
+import io.cellgate.core.runtime.SharedBudget;
 import io.cellgate.sql.program.PageLimits;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 
 /** The page sizes and the query memory of one router. Thread-safe. */
 public final class QueryResources {
@@ -13,11 +12,13 @@ public final class QueryResources {
   /** Pages get smaller as shards get more, so that a batch is at most this part of the limit. */
   private static final int BATCHES_PER_QUERY_MEMORY = 16;
 
+  /** Rows can exceed the page size, but a batch with several pages never exceeds this part. */
+  private static final int LARGE_BATCHES_PER_QUERY_MEMORY = 4;
+
   private final PageLimits replicaPages;
   private final PageLimits primaryPages;
   private final long queryMemoryBytes;
-  private final long totalMemoryBytes;
-  private final AtomicLong usedBytes = new AtomicLong();
+  private final SharedBudget budget;
 
   /** {@code totalMemoryBytes} limits all statements together, and {@code queryMemoryBytes} each. */
   public QueryResources(
@@ -28,7 +29,7 @@ public final class QueryResources {
     this.replicaPages = replicaPages;
     this.primaryPages = primaryPages;
     this.queryMemoryBytes = queryMemoryBytes;
-    this.totalMemoryBytes = totalMemoryBytes;
+    this.budget = new SharedBudget("query memory", totalMemoryBytes);
   }
 
   public static QueryResources createDefault() {
@@ -42,7 +43,7 @@ public final class QueryResources {
 
   /** Returns the memory that running statements hold. */
   public long getUsedBytes() {
-    return usedBytes.get();
+    return budget.getUsedBytes();
   }
 
   PageLimits getPageLimits(int shardCount, boolean onPrimaries) {
@@ -51,20 +52,21 @@ public final class QueryResources {
     return new PageLimits(pageLimits.keyCount(), Math.clamp(share, 1, pageLimits.byteCount()));
   }
 
-  /** Changes a statement's memory from {@code oldBytes}, or throws and leaves it as it was. */
-  void resizeReservation(long oldBytes, long newBytes) {
-    if (newBytes > queryMemoryBytes) {
-      throw SqlError.QUERY_MEMORY_EXCEEDED.toException(
-          ("The statement needs more than the %d bytes of query memory to sort, group or collect"
-                  + " rows; add a LIMIT or an index in that order")
-              .formatted(queryMemoryBytes));
-    }
-    long change = newBytes - oldBytes;
-    if (usedBytes.addAndGet(change) > totalMemoryBytes && change > 0) {
-      usedBytes.addAndGet(-change);
-      throw ClusterError.OVERLOADED.toException(
-          "Running statements hold all %d bytes of the router's query memory"
-              .formatted(totalMemoryBytes));
-    }
+  int getMaxBatchBytes() {
+    return Math.clamp(queryMemoryBytes / LARGE_BATCHES_PER_QUERY_MEMORY, 1, Integer.MAX_VALUE);
+  }
+
+  /** Returns a counter for the pages and rows of one statement. */
+  QueryMemory createQueryMemory(LongSupplier owner) {
+    return new QueryMemory(this, owner, queryMemoryBytes);
+  }
+
+  /** Returns a counter for syntax trees and plans, which only the router's total limits. */
+  public QueryMemory createParseMemory(LongSupplier owner) {
+    return new QueryMemory(this, owner, Long.MAX_VALUE);
+  }
+
+  SharedBudget getBudget() {
+    return budget;
   }
 }

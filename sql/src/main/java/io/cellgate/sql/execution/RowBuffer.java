@@ -31,6 +31,10 @@ final class RowBuffer implements RowSource {
     return row;
   }
 
+  int getSize() {
+    return reader.getBuffer().length;
+  }
+
   @Override
   public boolean isFinished() {
     return reader.getRemaining() == 0;

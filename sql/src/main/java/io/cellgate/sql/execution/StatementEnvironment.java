@@ -1,6 +1,7 @@
 package io.cellgate.sql.execution;
 
 import io.cellgate.core.runtime.EventLoop;
+import io.cellgate.core.runtime.SharedBudget;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.sql.Warnings;
 import io.cellgate.sql.catalog.AutoIncrementAllocator;
@@ -16,6 +17,11 @@ public interface StatementEnvironment {
   AutoIncrementAllocator getAllocator();
 
   QueryResources getResources();
+
+  /** Returns the owner that a {@link SharedBudget} charges for the statement's memory. */
+  default long getBudgetOwner() {
+    return 0;
+  }
 
   /** Returns the warnings of the running statement. */
   Warnings getWarnings();

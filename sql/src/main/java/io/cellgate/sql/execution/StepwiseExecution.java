@@ -6,6 +6,7 @@ import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.shard.Page;
+import io.cellgate.core.shard.PageMeter;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.sql.Warnings;
 import io.cellgate.sql.type.ValueBudget;
@@ -29,6 +30,7 @@ abstract class StepwiseExecution implements Execution {
   private @Nullable StatementResult result;
   private @Nullable DatabaseException failure;
   private @Nullable DatabaseException cancellation;
+  private long pendingPageBytes;
   private boolean hasSentRequests;
   private boolean committed;
   private boolean running;
@@ -39,7 +41,11 @@ abstract class StepwiseExecution implements Execution {
   StepwiseExecution(ExecutionContext context, Callback<StatementResult> callback) {
     this.context = context;
     this.callback = callback;
-    memory = new QueryMemory(context.environment().getResources());
+    memory =
+        context
+            .environment()
+            .getResources()
+            .createQueryMemory(context.environment()::getBudgetOwner);
     warnings = context.environment().getWarnings();
   }
 
@@ -82,8 +88,9 @@ abstract class StepwiseExecution implements Execution {
   }
 
   /** {@code isLast} is whether only continuations of {@code requests} can follow them. */
-  final void sendBatch(List<ShardRequest> requests, boolean isLast, Consumer<List<Page>> handler) {
+  final void sendBatch(List<ShardRequest> requests, boolean isLast, Consumer<List<Page>> onPages) {
     hasSentRequests = true;
+    Consumer<List<Page>> handler = requests.size() > 1 ? meterPages(onPages) : onPages;
     if (!isLast || !context.commit()) {
       context.getSession().execute(requests, awaitResult(handler));
       return;
@@ -96,6 +103,31 @@ abstract class StepwiseExecution implements Execution {
               committed = pages.stream().allMatch(page -> page.continuation() == null);
               handler.accept(pages);
             }));
+  }
+
+  /** Charges the pages of the next batch from their arrival until {@code handler} takes them. */
+  private Consumer<List<Page>> meterPages(Consumer<List<Page>> handler) {
+    context.getSession().setPageMeter(this::addPendingBytes);
+    return pages -> {
+      context.getSession().setPageMeter(PageMeter.NONE);
+      memory.addBytes(-pendingPageBytes);
+      pendingPageBytes = 0;
+      handler.accept(pages);
+    };
+  }
+
+  private @Nullable DatabaseException addPendingBytes(long byteCount) {
+    // A session keeps the meter of a failed statement, and replies can outlast their batch.
+    if (finished) {
+      return null;
+    }
+    try {
+      memory.addBytes(byteCount);
+    } catch (DatabaseException e) {
+      return e;
+    }
+    pendingPageBytes += byteCount;
+    return null;
   }
 
   /** Completes with {@code statementResult} if the commit succeeds, and otherwise goes on. */

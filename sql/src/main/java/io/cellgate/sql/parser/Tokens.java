@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** The tokens of one statement and a cursor over them, with the steps that all parsers share. */
 final class Tokens {
   /** Bounds the memory of one syntax tree. */
-  private static final int MAX_TOKENS = 2_000_000;
+  static final int MAX_TOKENS = 2_000_000;
 
   private static final int MAX_PLACEHOLDERS = 0xFFFF;
   private static final int NOT_A_PARAMETER = -1;

@@ -30,7 +30,7 @@ public final class ProgramDecoder implements ShardProgram.Decoder {
     return switch (reader.readEnum(Kind.values())) {
       case CATALOG -> CatalogPrograms.decode(program);
       case POINT_READ -> ValueBudget.limitProgram(PointReadProgram.readFrom(reader));
-      case SELECT -> addScopes(SelectProgram.readFrom(reader), false);
+      case SELECT -> DeferredPages.limitOutput(addScopes(SelectProgram.readFrom(reader), false));
       case INSERT -> {
         InsertProgram insert = InsertProgram.readFrom(reader);
         yield addScopes(insert, insert.isStrict());

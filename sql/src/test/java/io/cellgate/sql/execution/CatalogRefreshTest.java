@@ -37,7 +37,8 @@ class CatalogRefreshTest {
 
   @Test
   void concurrentRefreshesReadOneCopy() {
-    List<CompletableFuture<Catalog>> results = Stream.generate(this::startRefresh).limit(50).toList();
+    List<CompletableFuture<Catalog>> results =
+        Stream.generate(this::startRefresh).limit(50).toList();
     database.loop.runUntil(() -> results.stream().allMatch(CompletableFuture::isDone));
     assertThat(results).allMatch(result -> result.join().getTables("app").size() == TABLE_COUNT);
     assertThat(countContinuations()).isBetween(1L, 3L);
@@ -62,7 +63,10 @@ class CatalogRefreshTest {
   private CompletableFuture<Catalog> startRefresh() {
     CompletableFuture<Catalog> result = new CompletableFuture<>();
     otherRouter.refresh(
-        database.cluster, database.loop, _ -> false, Callback.of(result::complete, result::completeExceptionally));
+        database.cluster,
+        database.loop,
+        _ -> false,
+        Callback.of(result::complete, result::completeExceptionally));
     return result;
   }
 

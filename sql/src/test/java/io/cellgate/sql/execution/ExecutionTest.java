@@ -199,7 +199,16 @@ class ExecutionTest {
 
     database.resources =
         new QueryResources(PageLimits.ON_REPLICAS, PageLimits.ON_PRIMARIES, 1 << 20, 40_000);
-    assertFails("SELECT * FROM stock ORDER BY note", ClusterError.OVERLOADED);
+    assertFails("SELECT * FROM stock ORDER BY note", SqlError.QUERY_MEMORY_EXCEEDED);
+
+    database.resources =
+        new QueryResources(PageLimits.ON_REPLICAS, PageLimits.ON_PRIMARIES, 1 << 20, 1 << 20);
+    database.resources.createParseMemory(database::getBudgetOwner).setBytes((1 << 20) - 40_000);
+    TestStatement sort = database.create("SELECT * FROM stock ORDER BY note", null);
+    sort.execution.resume();
+    database.loop.runUntil(sort::isFinished);
+    assertThat(sort.error.hasCode(ClusterError.OVERLOADED)).isTrue();
+    assertThat(database.resources.getUsedBytes()).isEqualTo((1 << 20) - 40_000);
   }
 
   @Test

@@ -1,0 +1,183 @@
+package io.cellgate.cli.sessions;
+
+import static io.cellgate.cli.harness.Queries.execute;
+import static io.cellgate.cli.harness.Queries.queryRows;
+import static io.cellgate.cli.harness.Waiting.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellgate.cli.harness.TestCluster;
+import io.cellgate.cli.local.LocalCluster;
+import io.cellgate.cli.local.ProcessLauncher;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A router with a small heap and few descriptors refuses single requests, and keeps running. */
+class RouterLimitsIT {
+  private static final String ROUTER_ID = "router-a-0";
+  private static final int DESCRIPTOR_LIMIT = 500;
+  private static final int TIMEOUT_MILLIS = 120_000;
+  private static final int OVERLOADED = 9002;
+
+  private static TestCluster cluster;
+
+  private final List<AutoCloseable> clients = new ArrayList<>();
+  private Process router;
+  private String database;
+  private Connection connection;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster =
+        TestCluster.start(
+            LocalCluster.Options.DEFAULT.withShardCount(2).withLinkRoundTrip(Duration.ofMillis(2)));
+    cluster.kill(ROUTER_ID);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void startRouter() throws IOException, SQLException {
+    ProcessBuilder builder =
+        ProcessLauncher.createCommand(
+            "router", "--config", cluster.getConfig().getFile().toString(), "--id", ROUTER_ID);
+    builder
+        .command()
+        .addAll(
+            0, List.of("bash", "-c", "ulimit -n " + DESCRIPTOR_LIMIT + " && exec \"$@\"", "bash"));
+    builder.environment().put("CELLGATE_JAVA_OPTIONS", "-Xms256m -Xmx256m -Xmn48m");
+    router =
+        builder
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.appendTo(getLogFile().toFile()))
+            .start();
+    waitUntil("the router accepts connections", RouterLimitsIT::canConnect);
+    cluster.waitUntilServing();
+    database = cluster.createDatabase();
+    connection = connect();
+    execute(connection, "CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT, c INT, body LONGTEXT)");
+  }
+
+  @AfterEach
+  void stopRouter() throws Exception {
+    try {
+      assertThat(router.isAlive()).as(Files.readString(getLogFile())).isTrue();
+      assertThat(queryRows(connection, "SELECT 1")).containsExactly("1");
+    } finally {
+      router.destroyForcibly().waitFor();
+      for (AutoCloseable client : clients) {
+        client.close();
+      }
+    }
+  }
+
+  @Test
+  void concurrentLargeInsertsCommitOrAreRefused() throws Exception {
+    int rowCount = 40_000;
+    List<Callable<Integer>> inserts = new ArrayList<>();
+    for (int index = 0; index < 36; index++) {
+      Connection writer = connect();
+      String sql =
+          IntStream.range(index * rowCount, (index + 1) * rowCount)
+              .mapToObj(id -> "(" + id + ",1,2,3,4)")
+              .collect(Collectors.joining(",", "INSERT INTO t VALUES ", ""));
+      inserts.add(() -> findErrorCode(writer, sql));
+    }
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
+      assertThat(executor.invokeAll(inserts).stream().map(Future::resultNow))
+          .containsOnly(0, OVERLOADED);
+    }
+  }
+
+  @Test
+  void statementThatNeverFitsIsNotRetryable() {
+    assertThat(findErrorCode(connection, "SELECT 1 IN (" + "0,".repeat(900_000) + "1)"))
+        .isEqualTo(3170);
+  }
+
+  @Test
+  void unreadRowsAreRefusedBeyondTheirBudget() throws Exception {
+    execute(connection, "INSERT INTO t (id, body) VALUES (1, REPEAT('x', 12000000))");
+    String query = "SELECT body FROM t WHERE id = 1";
+    List<Connection> readers = new ArrayList<>();
+    for (int index = 0; index < 40; index++) {
+      Connection reader = connect();
+      readers.add(reader);
+      // This fetch size makes the driver read only the column definitions.
+      Statement statement = reader.createStatement();
+      statement.setFetchSize(Integer.MIN_VALUE);
+      statement.execute(query);
+    }
+    assertThat(findErrorCode(connection, query)).isEqualTo(OVERLOADED);
+    for (Connection reader : readers) {
+      reader.abort(Runnable::run);
+    }
+    waitUntil(
+        "the rows of closed connections are released", () -> findErrorCode(connection, query) == 0);
+  }
+
+  @Test
+  void connectionsBeyondDescriptorLimitAreRefused() throws Exception {
+    List<String> greetings = new ArrayList<>();
+    for (int index = 0; index < DESCRIPTOR_LIMIT; index++) {
+      Socket socket = new Socket(InetAddress.getLoopbackAddress(), cluster.getPort("a"));
+      clients.add(socket);
+      socket.setSoTimeout(TIMEOUT_MILLIS);
+      greetings.add(new String(socket.getInputStream().readNBytes(50), UTF_8));
+    }
+    assertThat(greetings).anyMatch(greeting -> greeting.contains("Too many connections"));
+  }
+
+  private Connection connect() throws SQLException {
+    Connection result = cluster.connect("a", database);
+    result.setNetworkTimeout(Runnable::run, TIMEOUT_MILLIS);
+    clients.add(() -> result.abort(Runnable::run));
+    return result;
+  }
+
+  private static boolean canConnect() {
+    try (Connection _ = cluster.connect("a")) {
+      return true;
+    } catch (SQLException _) {
+      return false;
+    }
+  }
+
+  private static Path getLogFile() {
+    return cluster.getDataDirectory().resolve("limited-router.log");
+  }
+
+  /** Returns 0 if {@code sql} succeeds. */
+  private static int findErrorCode(Connection client, String sql) {
+    try {
+      execute(client, sql);
+      return 0;
+    } catch (SQLException e) {
+      return e.getErrorCode() == 0 ? -1 : e.getErrorCode();
+    }
+  }
+}

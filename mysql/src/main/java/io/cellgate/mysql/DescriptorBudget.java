@@ -1,0 +1,76 @@
+package io.cellgate.mysql;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.io.File;
+import java.lang.management.ManagementFactory;
+import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
+
+/**
+ * The file descriptors that clients can make a server hold: their connections, and the files of
+ * their cursors. It leaves the process those that it needs for anything else. Thread-safe.
+ */
+public final class DescriptorBudget {
+  /** For connections to nodes and from operators, files, and connections that are being refused. */
+  static final int RESERVED_COUNT = 128;
+
+  private final LongSupplier limit;
+  private final IntSupplier openCount;
+  private int acquiredCount;
+  private int otherCount;
+
+  /** {@code openCount} counts all descriptors of the process, or returns -1 if it cannot. */
+  DescriptorBudget(LongSupplier limit, IntSupplier openCount) {
+    this.limit = limit;
+    this.openCount = openCount;
+    countOtherDescriptors();
+  }
+
+  /** The budget follows the process's limit, which {@code prlimit} can change at any time. */
+  public static DescriptorBudget createForProcess() {
+    return new DescriptorBudget(
+        ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+            ? system::getMaxFileDescriptorCount
+            : () -> Long.MAX_VALUE,
+        () -> {
+          // getOpenFileDescriptorCount would throw an InternalError when no descriptor is free.
+          String[] names = new File("/dev/fd").list();
+          return names == null ? -1 : names.length;
+        });
+  }
+
+  /** Measures what the process holds besides. Takes milliseconds, so it is not for event loops. */
+  public void countOtherDescriptors() {
+    int acquiredBefore = getAcquiredCount();
+    int totalCount = openCount.getAsInt();
+    synchronized (this) {
+      if (totalCount >= 0) {
+        otherCount = Math.max(0, totalCount - Math.max(acquiredBefore, acquiredCount));
+      }
+    }
+  }
+
+  public synchronized boolean tryAcquire() {
+    boolean isGranted = acquiredCount < getCapacity();
+    acquiredCount += isGranted ? 1 : 0;
+    return isGranted;
+  }
+
+  public synchronized void release() {
+    acquiredCount--;
+  }
+
+  /** Describes why {@link #tryAcquire} has failed. */
+  public synchronized String describeLimit() {
+    return "the router's limit of %d open files leaves %d for connections and cursors"
+        .formatted(limit.getAsLong(), getCapacity());
+  }
+
+  private synchronized int getAcquiredCount() {
+    return acquiredCount;
+  }
+
+  private long getCapacity() {
+    return Math.max(0, limit.getAsLong() - otherCount - RESERVED_COUNT);
+  }
+}

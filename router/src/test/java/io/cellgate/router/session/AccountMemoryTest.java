@@ -1,0 +1,50 @@
+package io.cellgate.router.session;
+
+import static io.cellgate.router.session.Sql.assertFails;
+import static io.cellgate.router.session.Sql.execute;
+import static io.cellgate.router.session.Sql.queryRow;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** One account cannot take the memory that another one needs. */
+class AccountMemoryTest extends SessionFixture {
+  private static final String HOLD_MEMORY = "SET @a = REPEAT('x', 1000000)";
+
+  @Test
+  void accountGetsSmallShareOfExhaustedBudget() throws SQLException {
+    execute(connection, "CREATE USER app IDENTIFIED BY 'secret'", "GRANT SELECT ON *.* TO app");
+    int port = startRouter(2_001_000);
+    execute(connectAs("app", port), HOLD_MEMORY);
+    execute(connectAs("app", port), HOLD_MEMORY);
+    assertFails(connectAs("app", port), "SET @a = REPEAT('x', 20000)", 9002);
+    assertThat(queryRow(server.connect(port), "SELECT LENGTH('" + "x".repeat(20_000) + "')"))
+        .isEqualTo("20000");
+  }
+
+  @Test
+  void accountsWithoutRightsShareOneSmallShare() throws SQLException {
+    execute(
+        connection,
+        "CREATE USER guest1 IDENTIFIED BY 'secret'",
+        "CREATE USER guest2 IDENTIFIED BY 'secret'");
+    int port = startRouter(6_400_000);
+    assertFails(connectAs("guest1", port), HOLD_MEMORY, 1226);
+    execute(connectAs("guest1", port), "SET @a = REPEAT('x', 60000)");
+    assertFails(connectAs("guest2", port), "SET @a = REPEAT('x', 60000)", 9002);
+    execute(server.connect(port), HOLD_MEMORY);
+  }
+
+  private int startRouter(long sharedMemoryBytes) {
+    Duration timeout = Duration.ofMinutes(1);
+    return server.startRouter(
+        new SessionLimits(9, 1 << 20, 9, 9, 1, timeout, timeout, sharedMemoryBytes), null);
+  }
+
+  private Connection connectAs(String user, int port) throws SQLException {
+    return server.connect("mysql", port, "", user, "secret");
+  }
+}

@@ -1,0 +1,80 @@
+package io.cellgate.sql.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cellgate.sql.SqlError;
+import io.cellgate.sql.program.PageLimits;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One row of each shard together is more than the memory of a statement. */
+class LargeRowsTest {
+  private static final int SHARD_COUNT = 24;
+  private static final int ROW_COUNT = 200;
+  private static final int ROW_BYTES = 100_000;
+  private static final int MEMORY_BYTES = 1_000_000;
+
+  private final TestDatabase database = new TestDatabase(SHARD_COUNT, PageLimits.ON_REPLICAS);
+
+  @BeforeEach
+  void insertRows() {
+    database.run("CREATE DATABASE IF NOT EXISTS app");
+    database.run("CREATE TABLE t (id INT PRIMARY KEY, size INT)");
+    database.run(
+        IntStream.range(0, ROW_COUNT)
+            .mapToObj(id -> "(%d, %d)".formatted(id, getSize(id)))
+            .collect(Collectors.joining(",", "INSERT INTO t VALUES ", "")));
+    database.resources =
+        new QueryResources(
+            PageLimits.ON_REPLICAS, PageLimits.ON_PRIMARIES, MEMORY_BYTES, MEMORY_BYTES);
+    database.cluster.startRecording();
+  }
+
+  @Test
+  void unsortedRowsStream() {
+    List<String> rows = database.run("SELECT id, REPEAT('x', size) FROM t");
+    assertThat(rows.stream().map(LargeRowsTest::summarizeRow))
+        .containsExactlyInAnyOrderElementsOf(createSummaries(ROW_COUNT));
+    assertThat(database.cluster.getBatches().getFirst()).hasSize(SHARD_COUNT);
+  }
+
+  @Test
+  void warningsOfRepeatedPageCountOnce() {
+    database.run("SELECT REPEAT('x', size), id / 0 FROM t");
+    assertThat(database.warnings.getCount()).isEqualTo(ROW_COUNT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " FOR UPDATE"})
+  void mergeOfFewLargeRowsKeepsOrder(String lockClause) {
+    List<String> rows =
+        database.run("SELECT id, REPEAT('x', size) FROM t WHERE id < 10 ORDER BY id" + lockClause);
+    assertThat(rows.stream().map(LargeRowsTest::summarizeRow))
+        .containsExactlyElementsOf(createSummaries(10));
+  }
+
+  @Test
+  void mergeCountsFirstRowOfEachShard() {
+    assertThatThrownBy(() -> database.run("SELECT id, REPEAT('x', size) FROM t ORDER BY id"))
+        .hasFieldOrPropertyWithValue("code", SqlError.QUERY_MEMORY_EXCEEDED.getCode());
+  }
+
+  private static int getSize(int id) {
+    return id % 3 == 0 ? 10 : ROW_BYTES + id;
+  }
+
+  private static List<String> createSummaries(int rowCount) {
+    return IntStream.range(0, rowCount).mapToObj(id -> id + ":" + getSize(id)).toList();
+  }
+
+  private static String summarizeRow(String row) {
+    List<String> values = List.of(row.split(" \\| ", -1));
+    return values.getFirst() + ":" + values.getLast().length();
+  }
+}
