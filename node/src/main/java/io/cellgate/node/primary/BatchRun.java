@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.core.shard.IsolationLevel;
+import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.SplittableProgram;
@@ -12,7 +14,6 @@ import io.cellgate.node.service.Call;
 import io.cellgate.node.service.NodeContext;
 import io.cellgate.node.state.Suspension;
 import io.cellgate.transport.protocol.Guard;
-import io.cellgate.transport.protocol.NodeLink;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.TransactionId;
@@ -23,13 +24,21 @@ import org.jspecify.annotations.Nullable;
 /** One Execute request on a primary: it runs the program, waiting and rerunning as needed. */
 final class BatchRun {
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
-  private static final long FIRST_PROBE_DELAY_NANOS = MILLISECONDS.toNanos(30);
-  private static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(150);
-  private static final int MAX_PROBE_HOPS = 32;
+
+  /** Repeated probes find the few cycles that no new wait or grant reveals. The delay doubles. */
+  private static final long MIN_PROBE_DELAY_NANOS = MILLISECONDS.toNanos(50);
+
+  private static final long MAX_PROBE_DELAY_NANOS = MILLISECONDS.toNanos(800);
   private static final String NO_QUORUM_CAUSE = "has no primary with a quorum";
 
   /** After so many lock waits a batch keeps every lock that it got, so that it makes progress. */
   private static final int MAX_WAITS_WITH_RELEASE = 8;
+
+  /**
+   * After so many waits for others' inserts, READ COMMITTED blocks new ones in its ranges. A scan
+   * ends only at an instant when it has none to wait for.
+   */
+  private static final int MAX_GAP_WAITS = 8;
 
   private final NodeContext context;
   private final PrimaryTerm term;
@@ -41,6 +50,7 @@ final class BatchRun {
   private long snapshot;
   private @Nullable LockRequest awaitedLock;
   private int lockWaitCount;
+  private int gapWaitCount;
   private int quorumPollCount;
   private @Nullable SplitPage split;
   private long firstPartPosition;
@@ -89,6 +99,11 @@ final class BatchRun {
   private void stopBatch() {
     stopWaiting();
     transaction.releaseUnclaimedKeys(term.getLocks());
+    // The router unlocks the ranges only if it has asked for them.
+    if (transaction.blocksInserts && !request.statement().locksRanges()) {
+      term.getLocks().releaseRanges(transaction.owner, 0, KeyRange.ALL_KEYS);
+    }
+    transaction.blocksInserts = false;
     transaction.running = null;
   }
 
@@ -112,7 +127,9 @@ final class BatchRun {
           timer = context.loop().schedule(getRemainingNanos(), this::failLockWait);
         }
         case Suspension.OnLock onLock ->
-            awaitLock(new LockRequest(onLock.getKey(), onLock.getMode(), onLock.isInsert()));
+            awaitLock(
+                new LockRequest(
+                    onLock.getKey(), onLock.getMode(), onLock.isInsert(), onLock.isGapCheck()));
         case Suspension.OnMemory _ ->
             scheduleRetry(
                 ClusterError.OVERLOADED, "is receiving more writes than its memory holds");
@@ -124,6 +141,9 @@ final class BatchRun {
     LockTable locks = term.getLocks();
     if (++lockWaitCount <= MAX_WAITS_WITH_RELEASE) {
       transaction.releaseUnclaimedKeys(locks);
+    }
+    if (lock.checksGap() && ++gapWaitCount >= MAX_GAP_WAITS) {
+      transaction.blocksInserts = request.statement().isolation() == IsolationLevel.READ_COMMITTED;
     }
     boolean isUpgrade = locks.hasKeyLock(lock.key(), transaction.owner);
     awaitedLock = lock;
@@ -137,10 +157,11 @@ final class BatchRun {
               }
               scheduleRun();
             });
-    timer =
-        context
-            .loop()
-            .schedule(Math.min(FIRST_PROBE_DELAY_NANOS, getRemainingNanos()), this::checkLockWait);
+    scheduleProbe(MIN_PROBE_DELAY_NANOS);
+    // The usual waiter for a hot row holds no lock on any shard, and so closes no cycle.
+    if (!request.ends() || transaction.hasLocks()) {
+      term.getDeadlockDetector().startProbe(transaction);
+    }
   }
 
   /** Returns true if the snapshot moved and the programs must run again. */
@@ -257,7 +278,11 @@ final class BatchRun {
       view.keepGuards();
     }
     TransactionId commitId = request.commitId();
-    if (ends && commitId != null && transaction.hasWrites()) {
+    boolean commits = ends && transaction.hasWrites();
+    if (commits && commitId != null && term.getCommits().isExpired(commitId)) {
+      // The lock wait has outlasted the id. The locks stay, and the router commits with a new one.
+      ends = false;
+    } else if (commits && commitId != null) {
       // The entry's own commit proves that this replica was still primary.
       stopBatch();
       term.commit(
@@ -287,6 +312,9 @@ final class BatchRun {
                 transaction.unreportedKeys.removeAll()));
     if (ends) {
       term.close(transaction);
+    } else if (lockWaitCount > 0) {
+      // The rest of the queue now waits for this transaction.
+      term.getDeadlockDetector().startRemoteProbe(transaction);
     }
     term.getCommits()
         .replyWhenApplied(
@@ -328,32 +356,26 @@ final class BatchRun {
     return guards;
   }
 
-  /** Passes a probe for {@code initiator} to the owners that this batch waits for. */
-  void sendProbe(TransactionId initiator, int hopCount) {
-    if (awaitedLock == null || hopCount >= MAX_PROBE_HOPS) {
-      return;
-    }
-    for (LockOwner blocker : term.getLocks().findBlockers(awaitedLock, transaction.owner)) {
-      // Only the youngest transaction of a cycle gets its probe back, so only that one is aborted.
-      if (blocker.connection != null && blocker.id.compareTo(initiator) <= 0) {
-        NodeLink.writeFrame(
-            blocker.connection,
-            NodeLink.ONE_WAY,
-            context.clock(),
-            new Request.DeadlockProbe(initiator, blocker.id, hopCount + 1));
-      }
-    }
+  /** Returns the owners that this batch waits for. */
+  List<LockOwner> findAwaitedOwners() {
+    return awaitedLock == null
+        ? List.of()
+        : term.getLocks().findAwaitedOwners(awaitedLock, transaction.owner);
   }
 
-  private void checkLockWait() {
+  private void scheduleProbe(long delayNanos) {
+    timer =
+        context
+            .loop()
+            .schedule(Math.min(delayNanos, getRemainingNanos()), () -> checkLockWait(delayNanos));
+  }
+
+  private void checkLockWait(long elapsedDelayNanos) {
     if (getRemainingNanos() == 0) {
       failLockWait();
     } else {
-      sendProbe(transaction.owner.id, 0);
-      timer =
-          context
-              .loop()
-              .schedule(Math.min(PROBE_INTERVAL_NANOS, getRemainingNanos()), this::checkLockWait);
+      scheduleProbe(Math.min(2 * elapsedDelayNanos, MAX_PROBE_DELAY_NANOS));
+      term.getDeadlockDetector().startProbe(transaction);
     }
   }
 

@@ -155,6 +155,11 @@ final class CommitParticipant {
     return unappliedIndexes.containsKey(id) || state.findOutcome(id) != null;
   }
 
+  /** Returns whether the watermark alone forbids a commit of {@code id}. */
+  boolean isExpired(TransactionId id) {
+    return id.position() < appendedWatermark && !hasRecord(id);
+  }
+
   boolean isUnresolved(TransactionId id) {
     return unresolved.containsKey(id);
   }

@@ -71,10 +71,15 @@ final class CurrentReader implements LockingReader {
   /** Takes a key lock or suspends, and makes the snapshot cover the key's current version. */
   void lockKey(LockRequest request) {
     checkMemory();
+    byte[] key = request.key();
     if (!locks.findBlockers(request, transaction.owner).isEmpty()) {
+      // Only a blocked write pays for the read that tells an update from an insert.
+      if (request.inserts() && (transaction.writes.containsKey(key) || getLatest(key) != null)) {
+        lockKey(new LockRequest(key, request.mode()));
+        return;
+      }
       throw createSuspension(request);
     }
-    byte[] key = request.key();
     if (locks.grant(key, request.mode(), transaction.owner) || transaction.claimKey(key)) {
       coverPreviousHolders();
       if (scanKey != null) {
@@ -107,6 +112,9 @@ final class CurrentReader implements LockingReader {
   public Cursor scan(KeyRange range, boolean descending, Locking locking) {
     startRead(locking);
     transaction.unreportedKeys.addAllKeys();
+    if (transaction.blocksInserts) {
+      locks.grant(new RangeLock(range, LockMode.GAP), transaction.owner);
+    }
     Cursor applied = versions.scan(range, descending, Long.MAX_VALUE, _ -> {});
     IntentIndex unapplied = commits.getUnapplied();
     Iterable<Write> unappliedWrites =
@@ -150,7 +158,11 @@ final class CurrentReader implements LockingReader {
    */
   List<LockOwner> checkConflict(byte[] key, LockMode mode, Locking locking, boolean isScannedRow) {
     LockRequest request = new LockRequest(key, mode);
-    List<LockOwner> blockers = locks.findBlockers(request, transaction.owner);
+    // A check that leads to no lock overtakes nobody.
+    List<LockOwner> blockers =
+        request.checksGap() && !locksRanges
+            ? locks.findConflictingHolders(request, transaction.owner)
+            : locks.findBlockers(request, transaction.owner);
     if (blockers.isEmpty()) {
       return blockers;
     }
@@ -168,7 +180,7 @@ final class CurrentReader implements LockingReader {
             && blockers.stream().allMatch(blocker -> blocker.prepare == null)) {
           yield blockers;
         }
-        throw createSuspension(new LockRequest(key, locking.mode()));
+        throw createSuspension(new LockRequest(key, locking.mode(), false, request.checksGap()));
       }
     };
   }
@@ -201,7 +213,9 @@ final class CurrentReader implements LockingReader {
   }
 
   byte @Nullable [] findPendingKey(KeyRange range, boolean descending) {
-    return locks.findExclusiveKey(range, descending, transaction.owner);
+    return locksRanges
+        ? locks.findBlockedGapKey(range, descending, transaction.owner)
+        : locks.findExclusiveKey(range, descending, transaction.owner);
   }
 
   /** Records that {@code range} was read, and that nothing in it blocks {@code locking}. */
@@ -266,7 +280,8 @@ final class CurrentReader implements LockingReader {
   }
 
   private static Suspension createSuspension(LockRequest request) {
-    return new Suspension.OnLock(request.key(), request.mode(), request.inserts());
+    return new Suspension.OnLock(
+        request.key(), request.mode(), request.inserts(), request.checksGap());
   }
 
   private void checkMemory() {

@@ -7,8 +7,14 @@ import io.cellgate.core.shard.LockMode;
  * uncommitted write.
  *
  * @param inserts whether it may create the key, which any range lock forbids
+ * @param checksGap whether the key is absent or an index entry, so that no range lock on it
+ *     conflicts; {@code mode} is then the lock that its row would need
  */
-record LockRequest(byte[] key, LockMode mode, boolean inserts) {
+record LockRequest(byte[] key, LockMode mode, boolean inserts, boolean checksGap) {
+  LockRequest(byte[] key, LockMode mode, boolean inserts) {
+    this(key, mode, inserts, mode == LockMode.GAP);
+  }
+
   LockRequest(byte[] key, LockMode mode) {
     this(key, mode, false);
   }
@@ -18,7 +24,11 @@ record LockRequest(byte[] key, LockMode mode, boolean inserts) {
   }
 
   boolean conflictsWithRangeLock(LockMode heldMode) {
-    return inserts
-        || (mode != LockMode.GAP && heldMode != LockMode.GAP && conflictsWithKeyLock(heldMode));
+    return inserts || (!checksGap && heldMode != LockMode.GAP && conflictsWithKeyLock(heldMode));
+  }
+
+  /** A gap lock must not overtake an insert, which a series of them could block forever. */
+  boolean conflictsWithWaiter(LockRequest waiting) {
+    return mode == LockMode.GAP ? waiting.inserts : conflictsWithKeyLock(waiting.mode);
   }
 }

@@ -56,21 +56,27 @@ final class LockTable {
   List<LockOwner> findBlockers(LockRequest request, LockOwner owner) {
     List<LockOwner> holders = findConflictingHolders(request, owner);
     NavigableSet<Waiter> queue = queues.get(request.key());
-    if (!holders.isEmpty()
-        || queue == null
-        || request.mode() == LockMode.GAP
-        || isHolder(request.key(), owner)) {
+    if (!holders.isEmpty() || queue == null || isHolder(request.key(), owner)) {
       return holders;
     }
     for (Waiter waiter : queue.headSet(new Waiter(owner, request, false, 0, () -> {}))) {
-      if (request.conflictsWithKeyLock(waiter.request().mode())) {
+      if (request.conflictsWithWaiter(waiter.request())) {
         return List.of(waiter.owner());
       }
     }
     return holders;
   }
 
-  private List<LockOwner> findConflictingHolders(LockRequest request, LockOwner owner) {
+  /** Returns the wait-for edges of a queued request. No waiter passes the first of its queue. */
+  List<LockOwner> findAwaitedOwners(LockRequest request, LockOwner owner) {
+    List<LockOwner> holders = findConflictingHolders(request, owner);
+    NavigableSet<Waiter> queue = queues.get(request.key());
+    return !holders.isEmpty() || queue == null || queue.first().owner().equals(owner)
+        ? holders
+        : List.of(queue.first().owner());
+  }
+
+  List<LockOwner> findConflictingHolders(LockRequest request, LockOwner owner) {
     List<LockOwner> holders = new ArrayList<>(0);
     LockOwner exclusiveHolder = exclusiveHolders.get(request.key());
     if (exclusiveHolder != null && isOtherActiveOwner(exclusiveHolder, owner)) {
@@ -115,6 +121,20 @@ final class LockTable {
       }
     }
     return null;
+  }
+
+  /** Returns the first key of a scan of {@code range} at which a gap lock must queue. */
+  byte @Nullable [] findBlockedGapKey(KeyRange range, boolean descending, LockOwner owner) {
+    byte[] exclusiveKey = findExclusiveKey(range, descending, owner);
+    if (!queues.isEmpty()) {
+      KeyRange part = exclusiveKey == null ? range : range.getPartThrough(exclusiveKey, descending);
+      for (byte[] key : part.selectFrom(queues, descending).keySet()) {
+        if (!findBlockers(new LockRequest(key, LockMode.GAP), owner).isEmpty()) {
+          return key;
+        }
+      }
+    }
+    return exclusiveKey;
   }
 
   /** Gives {@code owner} a lock that nothing blocks. Returns whether it had none on the key. */

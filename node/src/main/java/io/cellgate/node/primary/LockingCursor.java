@@ -82,15 +82,20 @@ final class LockingCursor extends ForwardingCursor {
     super.close();
   }
 
-  /** Handles the uncommitted inserts from {@link #checkedBound} to {@code bound}. */
+  /** Handles the uncommitted and waiting inserts from {@link #checkedBound} to {@code bound}. */
   private void checkGap(byte[] bound) {
     while (true) {
       byte[] pendingKey = reader.findPendingKey(createRange(checkedBound, bound), descending);
       if (pendingKey == null) {
         return;
       }
-      reader.awaitAcknowledged(reader.checkConflict(pendingKey, LockMode.GAP, locking, false));
-      skipThrough(pendingKey);
+      reader.awaitAcknowledged(reader.checkConflict(pendingKey, LockMode.GAP, locking, true));
+      if (locking.waitPolicy() == Locking.WaitPolicy.SKIP_LOCKED) {
+        skipThrough(pendingKey);
+      } else {
+        // A semi-consistent read: the insert has no committed version that could match.
+        checkedBound = getBoundAfter(pendingKey);
+      }
     }
   }
 

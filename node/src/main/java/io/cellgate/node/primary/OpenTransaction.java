@@ -28,6 +28,9 @@ final class OpenTransaction {
 
   private static final int MAX_READ_KEY_BYTES = 4 << 20;
 
+  /** The heap of a range in the read set, beyond its bounds. */
+  private static final int READ_OVERHEAD_BYTES = 96;
+
   /** Something that one batch did. */
   record Batched<T>(int batch, T value) {}
 
@@ -52,7 +55,7 @@ final class OpenTransaction {
   StatementOptions statement = StatementOptions.FIRST;
 
   final NavigableMap<byte[], Write> writes = new TreeMap<>(KeyRange.KEY_ORDER);
-  final List<Batched<KeyRange>> reads = new ArrayList<>();
+  final ArrayList<Batched<KeyRange>> reads = new ArrayList<>();
   final Map<ByteKey, byte[]> guards = new LinkedHashMap<>();
 
   /** The keys whose current rows were read since the last reply. */
@@ -63,6 +66,9 @@ final class OpenTransaction {
 
   /** Whether the running statement takes the snapshot that it reads without locks. */
   boolean takesSnapshot;
+
+  /** Whether each scan of the running batch first closes its whole range to new keys. */
+  boolean blocksInserts;
 
   private final List<Batched<Undo>> undoLog = new ArrayList<>();
   private final List<Batched<KeyRange>> discardedRanges = new ArrayList<>();
@@ -154,13 +160,31 @@ final class OpenTransaction {
 
   void addRead(int batch, KeyRange range) {
     reads.add(new Batched<>(batch, range));
-    readKeyBytes += range.start().length + range.end().length;
+    readKeyBytes += getKeyBytes(range);
     if (reads.size() > MAX_READ_RANGES || readKeyBytes > MAX_READ_KEY_BYTES) {
+      collapseReads();
+    }
+  }
+
+  /** Replaces the read set by one range over all keys, and returns the bytes that this frees. */
+  long collapseReads() {
+    long previousBytes = getReadSetBytes();
+    if (reads.size() > 1 || readKeyBytes > READ_OVERHEAD_BYTES) {
       int firstBatch = reads.getFirst().batch();
       reads.clear();
-      reads.add(new Batched<>(firstBatch, KeyRange.ALL_KEYS));
+      reads.trimToSize();
       readKeyBytes = 0;
+      addRead(firstBatch, KeyRange.ALL_KEYS);
     }
+    return previousBytes - getReadSetBytes();
+  }
+
+  long getReadSetBytes() {
+    return readKeyBytes + (long) reads.size() * READ_OVERHEAD_BYTES;
+  }
+
+  private static int getKeyBytes(KeyRange range) {
+    return range.start().length + range.end().length;
   }
 
   void addWrite(int batch, Write write) {
@@ -173,7 +197,7 @@ final class OpenTransaction {
   }
 
   void discardReadsFrom(int batch) {
-    removeFrom(reads, batch, _ -> {});
+    removeFrom(reads, batch, range -> readKeyBytes -= getKeyBytes(range));
   }
 
   void discardWritesFrom(int batch) {
@@ -191,6 +215,12 @@ final class OpenTransaction {
     return !writes.isEmpty() || !discardedRanges.isEmpty();
   }
 
+  /** Returns the memory of its writes, locks and read set. */
+  long getRetainedBytes() {
+    return getMemoryBytes() + getReadSetBytes();
+  }
+
+  /** Returns the memory of its writes and locks. */
   long getMemoryBytes() {
     return writeBytes
         + owner.keyBytes

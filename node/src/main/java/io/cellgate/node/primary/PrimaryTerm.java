@@ -31,6 +31,13 @@ public final class PrimaryTerm {
   private record TransactionKey(Connection connection, TransactionId owner) {}
 
   private static final int MAX_OPEN_TRANSACTIONS = 32_768;
+
+  /** The heap of a transaction that has done nothing, as measured. */
+  private static final long EMPTY_TRANSACTION_BYTES = 1300;
+
+  /** So many take under 1 MB, which is part of a primary's fixed cost. */
+  private static final int UNCHARGED_TRANSACTIONS = 512;
+
   private static final int MAX_ROLLBACK_ERRORS = 256;
   private static final int MAX_SMALL_RESULT_BYTES = 16 << 10;
   private static final long LARGE_RESULT_WINDOW_NANOS = SECONDS.toNanos(5);
@@ -43,6 +50,7 @@ public final class PrimaryTerm {
   private final OutcomeCollector outcomeCollector;
   private final TransferGate transferGate;
   private final HistoryLeases historyLeases;
+  private final DeadlockDetector deadlockDetector;
   private final Map<TransactionKey, OpenTransaction> transactions = new LinkedHashMap<>();
 
   /** For the next request of a transaction that was too large, and rolled back between two. */
@@ -57,6 +65,7 @@ public final class PrimaryTerm {
     this.commits = new CommitParticipant(context, locks);
     this.recovery = new InDoubtRecovery(context, topology, network, commits);
     this.historyLeases = new HistoryLeases(context.loop());
+    this.deadlockDetector = new DeadlockDetector(context, this);
     this.resolveReports = new ResolveReports(context, topology, network);
     this.outcomeCollector =
         new OutcomeCollector(context, topology.getShardCount(), commits, resolveReports);
@@ -101,7 +110,7 @@ public final class PrimaryTerm {
       case Request.DeadlockProbe probe -> {
         OpenTransaction holder = findTransaction(call, probe.holder());
         if (holder != null && holder.running != null) {
-          holder.running.sendProbe(probe.initiator(), probe.hopCount());
+          deadlockDetector.followEdges(holder, probe);
         }
       }
     }
@@ -214,9 +223,10 @@ public final class PrimaryTerm {
 
   /** Returns the memory of the open transactions. */
   public long getTransactionBytes() {
-    long byteCount = 0;
+    long byteCount =
+        Math.max(0, transactions.size() - UNCHARGED_TRANSACTIONS) * EMPTY_TRANSACTION_BYTES;
     for (OpenTransaction transaction : transactions.values()) {
-      byteCount += transaction.getMemoryBytes();
+      byteCount += transaction.getRetainedBytes();
     }
     return byteCount;
   }
@@ -251,16 +261,25 @@ public final class PrimaryTerm {
     return commits.getUnappliedBytes();
   }
 
-  /** Rolls back open transactions, largest first, until {@code excessBytes} are free. */
+  /**
+   * Collapses read sets, and then rolls back, largest first, until {@code excessBytes} are free.
+   */
   public void abortLargestTransactions(long excessBytes) {
     if (excessBytes <= 0) {
       return;
     }
     List<OpenTransaction> bySize = new ArrayList<>(transactions.values());
-    bySize.sort(Comparator.comparingLong(OpenTransaction::getMemoryBytes));
+    bySize.sort(Comparator.comparingLong(OpenTransaction::getReadSetBytes).reversed());
+    for (int index = 0; excessBytes > 0 && index < bySize.size(); index++) {
+      excessBytes -= bySize.get(index).collapseReads();
+    }
+    bySize.sort(
+        Comparator.comparingLong(OpenTransaction::getRetainedBytes)
+            .thenComparing(transaction -> transaction.owner.id));
     while (excessBytes > 0 && !bySize.isEmpty()) {
       OpenTransaction largest = bySize.removeLast();
-      excessBytes -= largest.getMemoryBytes();
+      excessBytes -= largest.getRetainedBytes();
+      excessBytes -= transactions.size() > UNCHARGED_TRANSACTIONS ? EMPTY_TRANSACTION_BYTES : 0;
       abort(
           largest,
           new Reply.Failed(
@@ -276,7 +295,8 @@ public final class PrimaryTerm {
   public long findOldestSnapshot(long lowestPosition) {
     return LongStream.concat(
             transactions.values().stream().mapToLong(transaction -> transaction.snapshot),
-            historyLeases.getSnapshots())
+            // A lease also stands for the younger snapshots of its router, so it is never too old.
+            historyLeases.getSnapshots().map(snapshot -> Math.max(snapshot, lowestPosition)))
         .filter(snapshot -> snapshot >= lowestPosition)
         .min()
         .orElse(Long.MAX_VALUE);
@@ -306,6 +326,17 @@ public final class PrimaryTerm {
 
   LockTable getLocks() {
     return locks;
+  }
+
+  DeadlockDetector getDeadlockDetector() {
+    return deadlockDetector;
+  }
+
+  /** Returns null if {@code owner} has ended or prepared, and so waits for no lock. */
+  @Nullable OpenTransaction findTransaction(LockOwner owner) {
+    return owner.connection == null
+        ? null
+        : transactions.get(new TransactionKey(owner.connection, owner.id));
   }
 
   CommitParticipant getCommits() {

@@ -27,11 +27,13 @@ public abstract sealed class Suspension extends RuntimeException {
     private final byte[] key;
     private final LockMode mode;
     private final boolean isInsert;
+    private final boolean isGapCheck;
 
-    public OnLock(byte[] key, LockMode mode, boolean isInsert) {
+    public OnLock(byte[] key, LockMode mode, boolean isInsert, boolean isGapCheck) {
       this.key = key;
       this.mode = mode;
       this.isInsert = isInsert;
+      this.isGapCheck = isGapCheck;
     }
 
     public byte[] getKey() {
@@ -44,6 +46,10 @@ public abstract sealed class Suspension extends RuntimeException {
 
     public boolean isInsert() {
       return isInsert;
+    }
+
+    public boolean isGapCheck() {
+      return isGapCheck;
     }
   }
 

@@ -65,6 +65,9 @@ final class Batch {
   private boolean awaitsReplies;
   private boolean isCancelled;
 
+  /** Whether the shard has kept the writes, since its lock wait has outlasted the commit's id. */
+  private boolean isCommitDeferred;
+
   Batch(
       ClusterClient client,
       PrimaryTransaction transaction,
@@ -174,6 +177,8 @@ final class Batch {
         snapshot.isPerStatement()
             && (attemptCount >= FIRST_ATTEMPT_WITH_RANGES || snapshot.isPaged())
             && !works.isEmpty();
+    // A request that only confirms a page must not end the transaction before the next page.
+    boolean ends = ending == Ending.CONFIRM_LOCKS || (ending != Ending.NONE && !works.isEmpty());
     participant.hasStatementRanges |= locksRanges;
     participant.lastBatch = number;
     awaitedParticipants.add(participant);
@@ -181,7 +186,7 @@ final class Batch {
             client,
             transaction,
             participant,
-            ending == Ending.COMMIT,
+            ends && ending == Ending.COMMIT,
             commitId ->
                 new Request.Execute(
                     transaction.id,
@@ -192,7 +197,7 @@ final class Batch {
                     snapshot.getCut(),
                     snapshot.getOptions(locksRanges),
                     transaction.getLockWaitTimeoutNanos(),
-                    ending != Ending.NONE,
+                    ends,
                     commitId,
                     works),
             reply -> onReply.accept(recordReply(participant, reply)))
@@ -202,6 +207,8 @@ final class Batch {
   /** Updates the transaction's state from {@code reply}. Returns {@link Reply.Failed} on errors. */
   private Reply recordReply(Participant participant, Reply reply) {
     awaitedParticipants.remove(participant);
+    isCommitDeferred =
+        ending == Ending.COMMIT && reply instanceof Reply.Executed kept && kept.hasWrites();
     if (reply instanceof Reply.Executed executed) {
       participant.update(executed);
       snapshot.raiseCut(executed.snapshot());
@@ -294,8 +301,12 @@ final class Batch {
     if (!snapshot.isPaged()) {
       transaction.unlockStatementRanges();
     }
-    transaction.finishBatch(requests, hasEnded);
-    callback.onSuccess(pages);
+    transaction.finishBatch(requests, hasEnded && !isCommitDeferred);
+    if (hasEnded && isCommitDeferred) {
+      transaction.commit(Callback.of(_ -> callback.onSuccess(pages), callback::onFailure));
+    } else {
+      callback.onSuccess(pages);
+    }
   }
 
   private void abortWith(DatabaseException cause) {

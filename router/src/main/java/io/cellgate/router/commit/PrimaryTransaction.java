@@ -34,7 +34,6 @@ public final class PrimaryTransaction implements Transaction {
   private final long minPosition;
   private final Map<Integer, Participant> participants = new TreeMap<>();
   private final LockRelease lockRelease;
-  private final ProbeFilter probeFilter = new ProbeFilter();
   private long lockWaitTimeoutNanos;
   private long position;
   private int nextBatch;
@@ -247,11 +246,9 @@ public final class PrimaryTransaction implements Transaction {
     if (running == null) {
       return;
     }
-    if (probe.initiator().equals(id)) {
-      abort(
-          ClusterError.CONFLICT.toException(
-              "Deadlock found when trying to get lock; try restarting transaction"));
-    } else if (probeFilter.shouldForward(probe.initiator(), client.getLoop().nanoTime())) {
+    if (probe.hasFoundCycle()) {
+      abort(ClusterError.CONFLICT.toException(Request.DeadlockProbe.ERROR_MESSAGE));
+    } else {
       running.sendToWaitingShards(probe);
     }
   }

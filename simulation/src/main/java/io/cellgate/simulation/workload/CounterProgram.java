@@ -4,6 +4,7 @@ import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.KeyRange;
+import io.cellgate.core.shard.LockMode;
 import io.cellgate.core.shard.Locking;
 import io.cellgate.core.shard.ShardProgram;
 import io.cellgate.core.shard.ShardRequest;
@@ -27,7 +28,8 @@ public final class CounterProgram implements ShardProgram {
     SUM_FOR_SHARE,
     SUM_FOR_UPDATE,
     GET_FOR_SHARE,
-    INCREMENT;
+    INCREMENT,
+    SUM_SEMI_CONSISTENT;
 
     /** The sums ignore {@code counter}. */
     public ShardRequest createRequest(int shard, int counter) {
@@ -57,6 +59,9 @@ public final class CounterProgram implements ShardProgram {
           case SUM -> sumCounters(view, null);
           case SUM_FOR_SHARE -> sumCounters(view, Locking.SHARED);
           case SUM_FOR_UPDATE -> sumCounters(view, Locking.EXCLUSIVE);
+          case SUM_SEMI_CONSISTENT ->
+              sumCounters(
+                  view, new Locking(LockMode.EXCLUSIVE, Locking.WaitPolicy.WAIT_IF_MATCHING));
           case GET_FOR_SHARE ->
               lockCounter(
                   view, key, view.getLockingReader().get(key, Locking.SHARED), Locking.SHARED);

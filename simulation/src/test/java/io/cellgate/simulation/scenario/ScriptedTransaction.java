@@ -28,9 +28,14 @@ final class ScriptedTransaction {
   private String result;
 
   ScriptedTransaction(Simulation simulation, Gateway gateway, IsolationLevel level) {
+    this(simulation, gateway, level, SECONDS.toNanos(2));
+  }
+
+  ScriptedTransaction(
+      Simulation simulation, Gateway gateway, IsolationLevel level, long lockWaitTimeoutNanos) {
     this.simulation = simulation;
     this.gateway = gateway;
-    TransactionOptions options = new TransactionOptions(0, SECONDS.toNanos(2), level);
+    TransactionOptions options = new TransactionOptions(0, lockWaitTimeoutNanos, level);
     gateway.process().execute(() -> transaction = gateway.cluster().beginTransaction(options));
   }
 
@@ -42,9 +47,19 @@ final class ScriptedTransaction {
           transaction.beginStatement(action == Action.SUM ? Footprint.READ : Footprint.LOCK);
           transaction.execute(requests, callback);
         },
-        pages ->
-            String.valueOf(
-                pages.stream().mapToInt(page -> new ByteReader(page.output()).readInt()).sum()));
+        ScriptedTransaction::formatSum);
+  }
+
+  ScriptedTransaction startAutocommit(Action action, int counter, int shard) {
+    return this.<List<Page>>startOperation(
+        callback ->
+            transaction.executeAndCommit(List.of(action.createRequest(shard, counter)), callback),
+        ScriptedTransaction::formatSum);
+  }
+
+  private static String formatSum(List<Page> pages) {
+    return String.valueOf(
+        pages.stream().mapToInt(page -> new ByteReader(page.output()).readInt()).sum());
   }
 
   ScriptedTransaction startCommit() {

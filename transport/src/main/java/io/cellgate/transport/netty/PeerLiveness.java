@@ -10,6 +10,7 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.channel.socket.nio.NioChannelOption;
 import java.time.Duration;
+import java.util.function.Predicate;
 import jdk.net.ExtendedSocketOptions;
 
 /**
@@ -54,13 +55,26 @@ public final class PeerLiveness {
    * sends no keepalive and retransmits for 15 minutes. Always false without epoll.
    */
   public static boolean isUnresponsive(Channel channel) {
+    return isSilent(channel, TIMEOUT, info -> Math.max(info.retransmits(), info.probes()) > 1);
+  }
+
+  /**
+   * Returns whether the peer has exceeded {@code timeout} while data is waiting for it. A live peer
+   * does so after it has read nothing for over twice as long, since the kernel's probes of a closed
+   * window become rarer. They reveal a lost host only after up to 4 minutes.
+   */
+  public static boolean isStalled(Channel channel, Duration timeout) {
+    return isSilent(channel, timeout, info -> info.backoff() > 0);
+  }
+
+  private static boolean isSilent(
+      Channel channel, Duration timeout, Predicate<EpollTcpInfo> expectsAnswer) {
     if (!(channel instanceof EpollSocketChannel socket) || !socket.isActive()) {
       return false;
     }
     try {
       EpollTcpInfo info = socket.tcpInfo();
-      return info.lastAckRecv() >= TIMEOUT.toMillis()
-          && Math.max(info.retransmits(), info.probes()) > 1;
+      return info.lastAckRecv() >= timeout.toMillis() && expectsAnswer.test(info);
     } catch (ChannelException _) {
       return true;
     }

@@ -539,21 +539,41 @@ public sealed interface Request extends Message {
    * States that {@code initiator} waits, directly or not, for a lock of {@code holder}. A node
    * sends it to the holder's router, which passes it to the nodes where the holder is running. A
    * probe that returns to its initiator proves a deadlock. Not answered.
+   *
+   * @param youngest of the transactions on the path so far
    */
-  record DeadlockProbe(TransactionId initiator, TransactionId holder, int hopCount)
+  record DeadlockProbe(
+      long id,
+      TransactionId initiator,
+      TransactionId youngest,
+      TransactionId holder,
+      boolean hasFoundCycle)
       implements ForPrimary {
+    public static final String ERROR_MESSAGE =
+        "Deadlock found when trying to get lock; try restarting transaction";
+
     static final int TAG = 11;
+
+    public DeadlockProbe forwardTo(TransactionId blocker) {
+      TransactionId younger = blocker.compareTo(youngest) > 0 ? blocker : youngest;
+      return new DeadlockProbe(id, initiator, younger, blocker, blocker.equals(initiator));
+    }
 
     @Override
     public void writeTo(ByteWriter writer) {
-      initiator.writeTo(writer.writeByte(TAG));
+      initiator.writeTo(writer.writeByte(TAG).writeLong(id));
+      youngest.writeTo(writer);
       holder.writeTo(writer);
-      writer.writeVarInt(hopCount);
+      writer.writeBoolean(hasFoundCycle);
     }
 
     private static DeadlockProbe readFields(ByteReader reader) {
       return new DeadlockProbe(
-          TransactionId.readFrom(reader), TransactionId.readFrom(reader), reader.readVarInt());
+          reader.readLong(),
+          TransactionId.readFrom(reader),
+          TransactionId.readFrom(reader),
+          TransactionId.readFrom(reader),
+          reader.readBoolean());
     }
   }
 }

@@ -1,0 +1,29 @@
+# C1: A lock queue has not drained 30 s after the last fault
+
+Verdict: fixed. Test: `LockQueueScenarioTest.backlogOfDeadlockingTransactionsDrains`
+
+Found by the simulator: seed 79645, the only failure of 100,000 at commit 8202c94. A seed replays only on its commit.
+
+## Cause
+
+The first guess was that `SERIALIZABLE`'s shared locks starved. The trace shows transactions that finish roughly oldest first, but slowly: the faults left hundreds queued for eight rows,
+and most of those ended as deadlock victims. Each deadlock stopped the whole queue until it was found. Only the youngest member's probe could find it. That member had waited for long, so its
+next probe was up to 150 ms away, and crossed a router for every edge, even within one shard. Probes were 1,157,000 of the trace's 1,261,000 lines.
+
+## Fix
+
+Each new wait or grant probes at once, and the probe records the youngest transaction on its path. Edges within a shard need no message. Repeated probes remain for edges that appear
+without such an event, at delays that double from 50 to 800 ms.
+
+The scenario queues 300 transactions on eight rows, in both layouts:
+
+| | Drained after | Commits |
+|---|---|---|
+| Before | 22.5 and 23.7 s | 117, 129 |
+| After | 17.8 and 17.6 s | 135, 135 |
+
+Wound-wait needs no detection, but rolls back transactions that only queue.
+
+## Cost
+
+One more message for each lock wait that ends inside a transaction. A workload that offers more than its hot rows can take still builds a backlog, which ends with 1205.

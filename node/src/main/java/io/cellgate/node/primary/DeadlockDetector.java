@@ -1,0 +1,129 @@
+package io.cellgate.node.primary;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.cellgate.core.error.ClusterError;
+import io.cellgate.node.service.NodeContext;
+import io.cellgate.transport.protocol.NodeLink;
+import io.cellgate.transport.protocol.Reply;
+import io.cellgate.transport.protocol.Request.DeadlockProbe;
+import io.cellgate.transport.protocol.TransactionId;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * Edge-chasing deadlock detection. A probe follows this shard's wait-for edges without a message,
+ * and reaches other shards through each blocker's router. The youngest transaction of a cycle is
+ * rolled back, whichever member's probe finds it.
+ */
+final class DeadlockDetector {
+  /** A probe visits a transaction once in this time, or it would multiply in others' cycles. */
+  private static final long VISIT_RETENTION_NANOS = SECONDS.toNanos(1);
+
+  private record Visit(long probeId, TransactionId transactionId) {}
+
+  private record Step(OpenTransaction waiter, DeadlockProbe probe) {}
+
+  private final NodeContext context;
+  private final PrimaryTerm term;
+  private Set<Visit> visits = new HashSet<>();
+  private Set<Visit> previousVisits = new HashSet<>();
+
+  DeadlockDetector(NodeContext context, PrimaryTerm term) {
+    this.context = context;
+    this.term = term;
+  }
+
+  /** Searches for a cycle through {@code waiter}, which waits for a lock here. */
+  void startProbe(OpenTransaction waiter) {
+    followEdges(waiter, createProbe(waiter.owner.id));
+  }
+
+  /** Searches for a cycle through {@code holder}, which got a lock and may wait on other shards. */
+  void startRemoteProbe(OpenTransaction holder) {
+    sendToRouter(holder, createProbe(holder.owner.id));
+  }
+
+  /** Passes {@code probe} to all that {@code transaction} waits for here, directly or not. */
+  void followEdges(OpenTransaction transaction, DeadlockProbe probe) {
+    Deque<Step> steps = new ArrayDeque<>();
+    addStep(steps, transaction, probe);
+    while (!steps.isEmpty()) {
+      Step step = steps.remove();
+      BatchRun batch = step.waiter().running;
+      if (batch == null) {
+        continue;
+      }
+      for (LockOwner owner : batch.findAwaitedOwners()) {
+        OpenTransaction blocker = term.findTransaction(owner);
+        if (blocker != null && !followEdge(steps, step, blocker)) {
+          // The remaining steps may have passed through the victim.
+          return;
+        }
+      }
+    }
+  }
+
+  /** Returns false if the edge closes a cycle, and a victim is rolled back. */
+  private boolean followEdge(Deque<Step> steps, Step step, OpenTransaction blocker) {
+    DeadlockProbe probe = step.probe().forwardTo(blocker.owner.id);
+    if (probe.hasFoundCycle()) {
+      boolean isBlockerYoungest = probe.youngest().equals(blocker.owner.id);
+      if (isBlockerYoungest || probe.youngest().equals(step.waiter().owner.id)) {
+        abortVictim(isBlockerYoungest ? blocker : step.waiter(), probe);
+        return false;
+      }
+      // This node cannot address the victim, so the cycle is followed again on its behalf.
+      probe = createProbe(probe.youngest()).forwardTo(blocker.owner.id);
+    }
+    if (addStep(steps, blocker, probe)) {
+      sendToRouter(blocker, probe);
+    }
+    return true;
+  }
+
+  private void abortVictim(OpenTransaction victim, DeadlockProbe probe) {
+    if (victim.running == null) {
+      // Only its router knows whether it still waits.
+      sendToRouter(victim, probe);
+    } else {
+      term.abort(victim, new Reply.Failed(ClusterError.CONFLICT, DeadlockProbe.ERROR_MESSAGE));
+    }
+  }
+
+  /** Returns false, and adds nothing, if {@code probe} has visited {@code transaction} before. */
+  private boolean addStep(Deque<Step> steps, OpenTransaction transaction, DeadlockProbe probe) {
+    boolean wasIdle = visits.isEmpty() && previousVisits.isEmpty();
+    Visit visit = new Visit(probe.id(), transaction.owner.id);
+    if (previousVisits.contains(visit) || !visits.add(visit)) {
+      return false;
+    }
+    if (wasIdle) {
+      context.loop().schedule(VISIT_RETENTION_NANOS, this::expireVisits);
+    }
+    steps.add(new Step(transaction, probe));
+    return true;
+  }
+
+  private void expireVisits() {
+    previousVisits = visits;
+    visits = new HashSet<>();
+    if (!previousVisits.isEmpty()) {
+      context.loop().schedule(VISIT_RETENTION_NANOS, this::expireVisits);
+    }
+  }
+
+  private DeadlockProbe createProbe(TransactionId initiator) {
+    return new DeadlockProbe(
+        context.loop().getRandom().nextLong(), initiator, initiator, initiator, false);
+  }
+
+  /** An overflow would end all transactions of the connection, and waiters repeat their probes. */
+  private void sendToRouter(OpenTransaction transaction, DeadlockProbe probe) {
+    if (transaction.connection.isWritable()) {
+      NodeLink.writeFrame(transaction.connection, NodeLink.ONE_WAY, context.clock(), probe);
+    }
+  }
+}
