@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 
 /** A client program that the tests do not build. .ci/install installs them all. */
 enum ExternalProgram {
+  JAVA(System.getProperty("java.home") + "/bin/java", "--version"),
   MARIADB("mariadb", "--version"),
   MARIADB_DUMP("mariadb-dump", "--version"),
   MYSQL("../.tools/mysql/bin/mysql", "--version"),

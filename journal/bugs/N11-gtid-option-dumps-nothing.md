@@ -1,0 +1,25 @@
+# N11: `mysqldump --set-gtid-purged=ON` exits with 0 and has no table
+
+Verdict: open. Test: `DumpExitCodeIT.dumpWithGtidsFailsOrHasTables`
+
+Known issue: with `--set-gtid-purged=ON` or `COMMENTED`, `mysqldump` prints "Server has GTIDs disabled", writes no table and exits with 0, as it does against a MySQL without GTIDs. Leave the option out, or set it to `OFF`.
+
+The manual already had it, and a model tester of backups added `COMMENTED`.
+
+## Cause
+
+The program asks for `gtid_mode`, and gives up without setting its exit status. It sends no further statement.
+
+## Why each answer of the server is worse
+
+MySQL's general log shows the same statements from `mysqldump` 8.4 and 9.7 with and without `--set-gtid-purged=ON`. So one answer must serve both:
+
+| Answer for `gtid_mode` | With the option | Default dump |
+|---|---|---|
+| `OFF` (kept) | Prints an error, and exits with 0 | Correct |
+| An error, or a closed connection | Fails | Fails too |
+| `ON` | Complete | Begins with `SET SQL_LOG_BIN = 0` |
+
+I ran both programs against MySQL with `gtid_mode = ON` to see the last case. Loaded into a MySQL primary, such a dump silently bypasses its replicas, and it needs
+an administrator's rights. `--single-transaction` also sends `FLUSH TABLES WITH READ LOCK`, which cellgate would have to acknowledge without locking.
+That trades a printed error after an explicit option for missing rows in plain use.
