@@ -188,7 +188,8 @@ final class RouterWritesScenarioTest extends Scenario {
     run("a", planWrite(X));
     cluster.getNodes(0).forEach(node -> addFault(node.pause()));
 
-    assertFailedWith(run("a", planRead(Mode.CUT, X)), ClusterError.NOT_FRESH);
+    SessionRecord read = run("a", SessionPlan.create(Mode.CUT, Statement.create(Kind.SCAN, X)));
+    assertFailedWith(read, ClusterError.NOT_FRESH);
   }
 
   @Test
