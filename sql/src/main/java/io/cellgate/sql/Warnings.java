@@ -20,6 +20,9 @@ public final class Warnings {
   /** MySQL's default {@code max_error_count}. Later warnings are only counted. */
   public static final int MAX_RETAINED_COUNT = 1024;
 
+  /** As in MySQL. A message can quote a value of any length, and outlasts its statement. */
+  private static final int MAX_MESSAGE_LENGTH = 512;
+
   /** For a row of an UPDATE on several shards, none of which knows its rank among all rows. */
   public static final long UNKNOWN_ROW_NUMBER = 0;
 
@@ -102,7 +105,7 @@ public final class Warnings {
 
   /** Adds {@code condition}, or throws it if strict mode makes it an error. */
   public void add(Warning.Level level, DatabaseException condition) {
-    Warning warning = new Warning(level, condition, rowNumber);
+    Warning warning = new Warning(level, condition.truncateMessage(MAX_MESSAGE_LENGTH), rowNumber);
     if (warning.isErrorInStrictMode()) {
       recordStrictError(condition);
     }

@@ -48,6 +48,12 @@ public final class DatabaseException extends RuntimeException {
     return new DatabaseException(code, newSqlState, getMessage());
   }
 
+  /** Returns this error with at most {@code maxLength} characters of its message. */
+  public DatabaseException truncateMessage(int maxLength) {
+    String message = getMessage();
+    return message.length() <= maxLength ? this : new DatabaseException(code, sqlState, message.substring(0, maxLength));
+  }
+
   public void writeTo(ByteWriter writer) {
     writer.writeVarInt(code).writeString(sqlState).writeString(getMessage());
   }

@@ -46,12 +46,19 @@ public final class BudgetReservation {
       return;
     }
     checkLimit(byteCount, tooLargeError);
-    if (!budget.tryReserve(owner, byteCount)) {
+    if (!tryReserve(byteCount)) {
       throw ClusterError.OVERLOADED.toException(
           "Router is overloaded: its %d bytes for %s are in use"
               .formatted(budget.getMaxBytes(owner), budget.getPurpose()));
     }
-    reservedBytes += byteCount;
+  }
+
+  /** Returns false, and reserves nothing, if the budget refuses {@code byteCount} more. */
+  public boolean tryReserve(long byteCount) {
+    updateOwner();
+    boolean isGranted = budget.tryReserve(owner, byteCount);
+    reservedBytes += isGranted ? byteCount : 0;
+    return isGranted;
   }
 
   public void release(long byteCount) {

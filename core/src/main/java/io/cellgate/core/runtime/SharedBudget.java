@@ -6,7 +6,7 @@ import java.util.Map;
 /**
  * Bytes of one process that several owners, such as SQL accounts, reserve. When the capacity is
  * used up, an owner that holds little still gets memory from an additional reserve, so that no
- * owner can stop the others. Thread-safe.
+ * owner can stop the others. A budget of permits counts each as one byte. Thread-safe.
  */
 public final class SharedBudget {
   /** Stands for all clients without rights. Together they can hold only one small share. */
@@ -25,14 +25,14 @@ public final class SharedBudget {
   public SharedBudget(String purpose, long capacityBytes) {
     this.purpose = purpose;
     this.capacityBytes = capacityBytes;
-    this.smallShareBytes = capacityBytes / SMALL_SHARES_PER_CAPACITY;
+    this.smallShareBytes = Math.ceilDiv(capacityBytes, SMALL_SHARES_PER_CAPACITY);
   }
 
   public synchronized long getUsedBytes() {
     return usedBytes;
   }
 
-  String getPurpose() {
+  public String getPurpose() {
     return purpose;
   }
 

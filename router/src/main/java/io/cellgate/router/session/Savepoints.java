@@ -10,6 +10,7 @@ final class Savepoints {
   static final int START = -1;
 
   private static final int MAX_COUNT = 1024;
+  private static final int MAX_NAME_LENGTH = 256;
 
   private record Savepoint(String name, int id) {}
 
@@ -26,6 +27,10 @@ final class Savepoints {
   }
 
   void add(String name, int id) {
+    if (name.length() > MAX_NAME_LENGTH) {
+      throw SqlError.IDENTIFIER_TOO_LONG.toException(
+          "Savepoint name '%.100s' is longer than %d characters".formatted(name, MAX_NAME_LENGTH));
+    }
     entries.removeIf(entry -> entry.name().equalsIgnoreCase(name));
     if (entries.size() >= MAX_COUNT) {
       throw SqlError.LIMIT_REACHED.toException(

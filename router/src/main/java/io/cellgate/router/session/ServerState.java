@@ -33,8 +33,12 @@ final class ServerState {
   final SessionSettings defaultSettings;
   final SharedBudget memoryBudget;
   final Semaphore connectionPermits;
-  final Semaphore transactionPermits;
-  final Semaphore longSnapshotPermits;
+  
+  /** Of the connections, those of accounts without rights. */
+  final SharedBudget restrictedConnectionPermits;
+
+  final SharedBudget transactionPermits;
+  final SharedBudget longSnapshotPermits;
   final @Nullable ReadLog readLog;
   private final Account rootAccount;
   private final long startNanos;
@@ -53,8 +57,9 @@ final class ServerState {
             "large commands, prepared statements, cursors and user variables",
             limits.sharedMemoryBytes());
     connectionPermits = new Semaphore(limits.maxConnections());
-    transactionPermits = new Semaphore(limits.maxOpenTransactions());
-    longSnapshotPermits = new Semaphore(limits.maxLongSnapshots());
+    restrictedConnectionPermits = new SharedBudget("connections", limits.maxConnections());
+    transactionPermits = new SharedBudget("open read-write transactions", limits.maxOpenTransactions());
+    longSnapshotPermits = new SharedBudget("long snapshots", limits.maxLongSnapshots());
     Path readLogFile = options.readLog();
     readLog = readLogFile == null ? null : new ReadLog(readLogFile, counters.droppedReadLogRecords);
     startNanos = loops.getFirst().loop.nanoTime();

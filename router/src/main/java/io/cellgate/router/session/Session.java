@@ -1,5 +1,7 @@
 package io.cellgate.router.session;
 
+import io.cellgate.core.runtime.BudgetReservation;
+import io.cellgate.core.runtime.SharedBudget;
 import io.cellgate.core.auth.PasswordHash;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
@@ -52,6 +54,9 @@ final class Session implements CommandHandler {
   /** The syntax tree and plan of the running statement. */
   private final QueryMemory parseMemory;
 
+  /** Holds one permit if the account had no rights at login. */
+  private final BudgetReservation restrictedPermit;
+
   /** The account of the last password check, which {@link #logIn} follows. */
   private Principal verifiedPrincipal = Principal.NONE;
 
@@ -62,6 +67,7 @@ final class Session implements CommandHandler {
     this.transaction = state.transaction;
     this.responder = new Responder(state);
     this.dispatcher = new StatementDispatcher(state, responder);
+    this.restrictedPermit = new BudgetReservation(server.restrictedConnectionPermits, () -> SharedBudget.RESTRICTED_OWNER);
     this.parseMemory = server.queryResources.createParseMemory(state::getBudgetOwner);
   }
 
@@ -96,6 +102,7 @@ final class Session implements CommandHandler {
     state.loop.admission.recordLogin();
     try {
       state.reset(verifiedPrincipal, server.defaultSettings.withClientCollation(collationId));
+      limitRestrictedConnections();
     } catch (DatabaseException e) {
       responder.sendError(e);
       return;
@@ -227,6 +234,7 @@ final class Session implements CommandHandler {
   public void close() {
     state.loop.sessions.remove(connection.getId());
     server.connectionPermits.release();
+    restrictedPermit.releaseAll();
     dispatcher.interruptQuery();
     transaction.end();
     state.userVariables.clear();
@@ -269,6 +277,14 @@ final class Session implements CommandHandler {
         connection.getTimeSinceActivity().toSeconds(),
         transaction.isOpen(),
         responder.getStatementText());
+  }
+
+  private void limitRestrictedConnections() {
+    restrictedPermit.releaseAll();
+    if (getBudgetOwner() == SharedBudget.RESTRICTED_OWNER && !restrictedPermit.tryReserve(1)) {
+      throw SqlError.LIMIT_REACHED.toException(
+          "Accounts without rights already have %d connections to this router".formatted(server.restrictedConnectionPermits.getUsedBytes()));
+    }
   }
 
   private boolean needsConversion(byte[] text, int start, int end) {

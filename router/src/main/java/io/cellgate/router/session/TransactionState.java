@@ -1,5 +1,7 @@
 package io.cellgate.router.session;
 
+import io.cellgate.core.runtime.BudgetReservation;
+import io.cellgate.core.runtime.SharedBudget;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
@@ -42,7 +44,7 @@ public final class TransactionState {
   private final SessionState state;
   private final Savepoints savepoints = new Savepoints();
   private Kind kind = Kind.AUTOCOMMIT;
-  private @Nullable Semaphore heldPermits;
+  private @Nullable BudgetReservation heldPermits;
 
   /** Has no null component while a transaction is open, so that SET SESSION cannot change it. */
   private TransactionCharacteristics characteristics = TransactionCharacteristics.OF_SESSION;
@@ -187,7 +189,7 @@ public final class TransactionState {
 
   /** {@code isReadOnly} is as in {@link #begin}, and matters only to a chained transaction. */
   void beginLongSnapshot(@Nullable Boolean isReadOnly, Callback<Long> callback) {
-    acquirePermit(state.server.longSnapshotPermits, "long snapshots");
+    acquirePermit(state.server.longSnapshotPermits);
     begin(isReadOnly);
     kind = Kind.LONG_SNAPSHOT;
     Catalog cached = state.getCatalog();
@@ -427,7 +429,7 @@ public final class TransactionState {
     savepoints.clear();
     catalogChecks.endTransaction();
     if (heldPermits != null) {
-      heldPermits.release();
+      heldPermits.releaseAll();
       heldPermits = null;
     }
     closeSession();
@@ -488,7 +490,7 @@ public final class TransactionState {
         throw refusal;
       }
       if (heldPermits == null && (kind == Kind.READ_WRITE || hasSharedLocks)) {
-        acquirePermit(state.server.transactionPermits, "open read-write transactions");
+        acquirePermit(state.server.transactionPermits);
       }
       transaction =
           cluster.beginTransaction(
@@ -548,12 +550,13 @@ public final class TransactionState {
     callback.onFailure(error);
   }
 
-  private void acquirePermit(Semaphore permits, String resourceName) {
-    if (!permits.tryAcquire()) {
+  private void acquirePermit(SharedBudget permits) {
+    BudgetReservation reservation = new BudgetReservation(permits, state::getBudgetOwner);
+    if (!reservation.tryReserve(1)) {
       throw ClusterError.OVERLOADED.toException(
-          "Router is overloaded: it has reached its limit of " + resourceName);
+          "Router is overloaded: it has reached its limit of " + permits.getPurpose());
     }
-    heldPermits = permits;
+    heldPermits = reservation;
   }
 
   private CutOwner createCutOwner() {

@@ -4,6 +4,7 @@ import static io.cellgate.router.session.Sql.assertFails;
 import static io.cellgate.router.session.Sql.execute;
 import static io.cellgate.router.session.Sql.queryRow;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -38,10 +39,42 @@ class AccountMemoryTest extends SessionFixture {
     execute(server.connect(port), HOLD_MEMORY);
   }
 
+  @Test
+  void accountsWithoutRightsGetFewConnections() throws SQLException {
+    execute(connection, "CREATE USER guest IDENTIFIED BY 'secret'");
+    int port = startRouter(1 << 20);
+    connectAs("guest", port);
+    connectAs("guest", port);
+    Connection last = connectAs("guest", port);
+    assertFails(() -> connectAs("guest", port), 1226);
+    execute(server.connect(port), TOTAL);
+    last.close();
+    TestServer.waitUntil(() -> catchThrowable(() -> connectAs("guest", port)) == null);
+  }
+
+  @Test
+  void accountGetsLongSnapshotWhileAnotherHoldsAll() throws SQLException {
+    execute(connection, "CREATE USER app IDENTIFIED BY 'secret'", "GRANT SELECT ON *.* TO app");
+    int port = startRouter(1 << 20);
+    String beginSnapshot = "START TRANSACTION WITH CONSISTENT SNAPSHOT";
+    execute(connectAs("app", port), beginSnapshot);
+    assertFails(connectAs("app", port), beginSnapshot, 9002);
+    execute(server.connect(port), beginSnapshot);
+  }
+
+  @Test
+  void connectionKeepsNoLongNameOrMessage() throws SQLException {
+    String longName = "x".repeat(100_000);
+    execute(connection, "BEGIN");
+    assertFails(connection, "SAVEPOINT " + longName, 1059);
+    assertFails(connection, "ROLLBACK TO SAVEPOINT " + longName, 1305);
+    assertThat(queryRow(connection, "SHOW WARNINGS")).hasSizeLessThan(600);
+  }
+
   private int startRouter(long sharedMemoryBytes) {
     Duration timeout = Duration.ofMinutes(1);
     return server.startRouter(
-        new SessionLimits(9, 1 << 20, 9, 9, 1, timeout, timeout, sharedMemoryBytes), null);
+        new SessionLimits(192, 1 << 20, 9, 9, 1, timeout, timeout, sharedMemoryBytes), null);
   }
 
   private Connection connectAs(String user, int port) throws SQLException {
