@@ -2,6 +2,7 @@ package io.cellgate.router.commit;
 
 import static java.util.Objects.requireNonNull;
 
+import org.jspecify.annotations.Nullable;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
@@ -219,7 +220,7 @@ final class Batch {
             .getRecentWrites()
             .recordCommit(participant.shard, reads.position(), reads.keyHashes());
       }
-      DatabaseException error = executed.error();
+      DatabaseException error = executed.error() != null ? executed.error() : meterPages(participant, executed.pages());
       if (error != null) {
         return new Reply.Failed(error);
       }
@@ -251,6 +252,19 @@ final class Batch {
         transaction.isActive()
             ? ClusterClient.createInterruptedError()
             : transaction.getAbortCause());
+  }
+
+  /** Returns the error of the meter if it refuses {@code pages}, which replace earlier ones. */
+  private @Nullable DatabaseException meterPages(Participant participant, List<Page> pages) {
+    if (pages.isEmpty() || ending != Ending.NONE || !transaction.isRunning(this)) {
+      return null;
+    }
+    List<Page> replaced = pagesByShard.getOrDefault(participant.shard, List.of());
+    return transaction.getPageMeter().addBytes(countBytes(pages) - countBytes(replaced));
+  }
+
+  private static long countBytes(List<Page> pages) {
+    return pages.stream().mapToLong(page -> page.output().length).sum();
   }
 
   private boolean hasContinuation() {

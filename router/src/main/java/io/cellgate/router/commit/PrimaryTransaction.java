@@ -2,6 +2,7 @@ package io.cellgate.router.commit;
 
 import static java.util.Objects.requireNonNull;
 
+import io.cellgate.core.shard.PageMeter;
 import io.cellgate.core.codec.ByteKey;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
@@ -47,6 +48,7 @@ public final class PrimaryTransaction implements Transaction {
 
   private @Nullable Batch running;
   private @Nullable ReadListener readListener;
+  private PageMeter pageMeter = PageMeter.NONE;
 
   /** Why the transaction ended, if not by its commit. */
   private @Nullable DatabaseException abortCause;
@@ -170,6 +172,10 @@ public final class PrimaryTransaction implements Transaction {
     }
   }
 
+  PageMeter getPageMeter() {
+    return pageMeter;
+  }
+
   private boolean hasWrites() {
     return participants.values().stream().anyMatch(participant -> participant.hasWrites);
   }
@@ -202,6 +208,11 @@ public final class PrimaryTransaction implements Transaction {
       participant.guards.forEach(guard -> guards.putIfAbsent(new ByteKey(guard.key()), guard));
     }
     return List.copyOf(guards.values());
+  }
+
+  @Override
+  public void setPageMeter(PageMeter meter) {
+    pageMeter = meter;
   }
 
   @Override

@@ -1,0 +1,21 @@
+# N35: An account without rights takes a router's command memory
+
+Verdict: fixed. Test: `ClientMemoryTest.payloadIsChargedAsItArrives`, `AccountMemoryTest`
+
+Found by a model tester of clients. About 20 connections each sent only the header of a 16 MB packet. Every other account then got 9002 for large commands and
+prepares, and Connector/J, which hides an error of PREPARE, committed half a transfer.
+
+**Cause.** A header reserved its announced length, a partial packet had no timeout, and the budget was one pool for all accounts.
+
+**Fix.** A payload grows with the bytes that arrive, and `net_read_timeout` ends a stalled one. `SharedBudget` counts by account: when a budget is full, an account that holds
+under a 64th still gets memory from a reserve of an eighth, and all accounts without rights together get one 64th. Query memory, unread rows, transactions and long snapshots use
+the same class, and accounts without rights get a 64th of the connections.
+
+Listing [the router's resources](../router-resources.md) showed two more that such an account could fill: savepoint names and the messages of warnings had no length limit.
+
+| Rejected | Why |
+|---|---|
+| Cap each account at a fraction of the budget | Most routers serve one account, which would lose the rest, and two accounts would still take all |
+| Keep the 16 KiB limit for accounts without rights | A router learns of a GRANT up to 1 s late, and would close such a connection for an ordinary command |
+
+**Cost.** Each budget can be exceeded by an eighth. A large payload is copied as it grows. Nine accounts with rights can still use up a budget and its reserve together.
