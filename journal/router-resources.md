@@ -38,6 +38,7 @@ No budget adds these up, so the heap must cover them for the connections in use.
 | The catalog of a long snapshot | One copy for each snapshot that is older or newer than the cached catalog |
 | Values of an expression that the router evaluates | 96 MiB for a thread, during one step |
 | The reply to a request to one shard | One message for each connection to a node, until its callback has charged or written it |
+| HTTP connections | 64 |
 | Requests that a node has not read | The largest message and 32 MiB for each connection to a node; large ones wait, and get 9002 after 5 s |
 
 Sockets that never log in belong to no account. They can hold all connections, each for 10 s.

@@ -51,7 +51,9 @@ public final class DatabaseException extends RuntimeException {
   /** Returns this error with at most {@code maxLength} characters of its message. */
   public DatabaseException truncateMessage(int maxLength) {
     String message = getMessage();
-    return message.length() <= maxLength ? this : new DatabaseException(code, sqlState, message.substring(0, maxLength));
+    return message.length() <= maxLength
+        ? this
+        : new DatabaseException(code, sqlState, message.substring(0, maxLength));
   }
 
   public void writeTo(ByteWriter writer) {

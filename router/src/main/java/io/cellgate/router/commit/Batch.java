@@ -2,7 +2,6 @@ package io.cellgate.router.commit;
 
 import static java.util.Objects.requireNonNull;
 
-import org.jspecify.annotations.Nullable;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One batch of a {@link PrimaryTransaction}, which returns data of one cut. A shard that needs a
@@ -220,7 +220,8 @@ final class Batch {
             .getRecentWrites()
             .recordCommit(participant.shard, reads.position(), reads.keyHashes());
       }
-      DatabaseException error = executed.error() != null ? executed.error() : meterPages(participant, executed.pages());
+      DatabaseException error =
+          executed.error() != null ? executed.error() : meterPages(participant, executed.pages());
       if (error != null) {
         return new Reply.Failed(error);
       }

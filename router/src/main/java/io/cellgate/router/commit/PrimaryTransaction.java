@@ -2,13 +2,13 @@ package io.cellgate.router.commit;
 
 import static java.util.Objects.requireNonNull;
 
-import io.cellgate.core.shard.PageMeter;
 import io.cellgate.core.codec.ByteKey;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.shard.Footprint;
 import io.cellgate.core.shard.Page;
+import io.cellgate.core.shard.PageMeter;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.Transaction;
 import io.cellgate.core.shard.TransactionOptions;

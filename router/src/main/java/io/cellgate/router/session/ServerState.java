@@ -33,7 +33,7 @@ final class ServerState {
   final SessionSettings defaultSettings;
   final SharedBudget memoryBudget;
   final Semaphore connectionPermits;
-  
+
   /** Of the connections, those of accounts without rights. */
   final SharedBudget restrictedConnectionPermits;
 
@@ -58,7 +58,8 @@ final class ServerState {
             limits.sharedMemoryBytes());
     connectionPermits = new Semaphore(limits.maxConnections());
     restrictedConnectionPermits = new SharedBudget("connections", limits.maxConnections());
-    transactionPermits = new SharedBudget("open read-write transactions", limits.maxOpenTransactions());
+    transactionPermits =
+        new SharedBudget("open read-write transactions", limits.maxOpenTransactions());
     longSnapshotPermits = new SharedBudget("long snapshots", limits.maxLongSnapshots());
     Path readLogFile = options.readLog();
     readLog = readLogFile == null ? null : new ReadLog(readLogFile, counters.droppedReadLogRecords);

@@ -1,10 +1,10 @@
 package io.cellgate.router.session;
 
-import io.cellgate.core.runtime.BudgetReservation;
-import io.cellgate.core.runtime.SharedBudget;
 import io.cellgate.core.auth.PasswordHash;
 import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.runtime.BudgetReservation;
 import io.cellgate.core.runtime.Callback;
+import io.cellgate.core.runtime.SharedBudget;
 import io.cellgate.mysql.ClientCharacterSet;
 import io.cellgate.mysql.CommandHandler;
 import io.cellgate.mysql.MysqlConnection;
@@ -67,7 +67,9 @@ final class Session implements CommandHandler {
     this.transaction = state.transaction;
     this.responder = new Responder(state);
     this.dispatcher = new StatementDispatcher(state, responder);
-    this.restrictedPermit = new BudgetReservation(server.restrictedConnectionPermits, () -> SharedBudget.RESTRICTED_OWNER);
+    this.restrictedPermit =
+        new BudgetReservation(
+            server.restrictedConnectionPermits, () -> SharedBudget.RESTRICTED_OWNER);
     this.parseMemory = server.queryResources.createParseMemory(state::getBudgetOwner);
   }
 
@@ -283,7 +285,8 @@ final class Session implements CommandHandler {
     restrictedPermit.releaseAll();
     if (getBudgetOwner() == SharedBudget.RESTRICTED_OWNER && !restrictedPermit.tryReserve(1)) {
       throw SqlError.LIMIT_REACHED.toException(
-          "Accounts without rights already have %d connections to this router".formatted(server.restrictedConnectionPermits.getUsedBytes()));
+          "Accounts without rights already have %d connections to this router"
+              .formatted(server.restrictedConnectionPermits.getUsedBytes()));
     }
   }
 

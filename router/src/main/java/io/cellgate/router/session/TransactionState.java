@@ -1,10 +1,10 @@
 package io.cellgate.router.session;
 
-import io.cellgate.core.runtime.BudgetReservation;
-import io.cellgate.core.runtime.SharedBudget;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.runtime.BudgetReservation;
 import io.cellgate.core.runtime.Callback;
+import io.cellgate.core.runtime.SharedBudget;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.core.shard.CutOptions;
 import io.cellgate.core.shard.CutOwner;
@@ -21,7 +21,6 @@ import io.cellgate.sql.expression.SessionValue;
 import io.cellgate.sql.plan.Footprints;
 import io.cellgate.sql.plan.Plan;
 import java.util.Arrays;
-import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

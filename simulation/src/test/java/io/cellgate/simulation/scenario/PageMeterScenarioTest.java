@@ -31,30 +31,37 @@ final class PageMeterScenarioTest extends Scenario {
           return null;
         };
     List<Page> pages = scanShards(isOnPrimaries, meter).resultNow();
-    assertThat(meteredBytes.get()).isPositive().isEqualTo(pages.stream().mapToLong(page -> page.output().length).sum());
+    assertThat(meteredBytes.get())
+        .isPositive()
+        .isEqualTo(pages.stream().mapToLong(page -> page.output().length).sum());
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void refusalFailsBatch(boolean isOnPrimaries) {
-    PageMeter meter = byteCount -> byteCount > 0 ? ClusterError.OVERLOADED.toException("no memory") : null;
+    PageMeter meter =
+        byteCount -> byteCount > 0 ? ClusterError.OVERLOADED.toException("no memory") : null;
     assertThat(scanShards(isOnPrimaries, meter).exceptionNow()).hasMessage("no memory");
   }
 
   private CompletableFuture<List<Page>> scanShards(boolean isOnPrimaries, PageMeter meter) {
     Gateway gateway = getRouter("a").findGateway();
     CompletableFuture<List<Page>> result = new CompletableFuture<>();
-    gateway.process().execute(() -> {
-      ShardSession session =
-          isOnPrimaries
-              ? gateway.cluster().beginTransaction(new TransactionOptions(0, SECONDS.toNanos(2)))
-              : gateway.cluster().openCut(new CutOptions(0, Cluster.MAX_STALENESS_NANOS));
-      session.setPageMeter(meter);
-      session.execute(
-          List.of(ListProgram.createFullScan(0, 100), ListProgram.createFullScan(1, 100)),
-          Callback.of(result::complete, result::completeExceptionally));
-      var _ = result.whenComplete((_, _) -> session.close());
-    });
+    gateway
+        .process()
+        .execute(() -> {
+          ShardSession session =
+              isOnPrimaries
+                  ? gateway
+                      .cluster()
+                      .beginTransaction(new TransactionOptions(0, SECONDS.toNanos(2)))
+                  : gateway.cluster().openCut(new CutOptions(0, Cluster.MAX_STALENESS_NANOS));
+          session.setPageMeter(meter);
+          session.execute(
+              List.of(ListProgram.createFullScan(0, 100), ListProgram.createFullScan(1, 100)),
+              Callback.of(result::complete, result::completeExceptionally));
+          var _ = result.whenComplete((_, _) -> session.close());
+        });
     simulation.waitUntilSolved(() -> result.isDone() ? null : "the batch does not finish");
     return result;
   }
