@@ -20,7 +20,6 @@ import io.cellgate.sql.type.TypeFamily;
 import io.cellgate.sql.type.TypeKind;
 import io.cellgate.sql.type.TypeNames;
 import java.time.LocalDateTime;
-import java.time.ZoneOffset;
 import java.time.temporal.ChronoField;
 import java.util.Collections;
 import java.util.List;
@@ -150,14 +149,14 @@ final class ColumnBuilder {
   }
 
   /** Fixes the value that existing rows read for this new column, as MySQL would fill them. */
-  ColumnBuilder fillExistingRows() {
+  ColumnBuilder fillExistingRows(LocalDateTime statementTime) {
     if (autoIncrement) {
       throw SqlError.unsupported("adding an AUTO_INCREMENT column to a table");
     }
     Object value =
         switch (defaultKind) {
           case VALUE -> defaultValue;
-          case CURRENT_TIMESTAMP -> getCurrentTimestamp();
+          case CURRENT_TIMESTAMP -> truncateToScale(statementTime);
           case NONE, DROPPED -> nullable ? null : getImplicitDefault();
         };
     absentValue = defaultKind == DefaultKind.VALUE ? value : build().convertValue(value);
@@ -174,11 +173,6 @@ final class ColumnBuilder {
               .formatted(previous.name()));
     }
     absentValue = previous.absentValue();
-    return this;
-  }
-
-  ColumnBuilder setAbsentValue(@Nullable Object value) {
-    absentValue = value;
     return this;
   }
 
@@ -218,8 +212,7 @@ final class ColumnBuilder {
   }
 
   /** Truncates to the column's precision, as NOW() does. */
-  private LocalDateTime getCurrentTimestamp() {
-    LocalDateTime now = LocalDateTime.now(ZoneOffset.UTC);
+  private LocalDateTime truncateToScale(LocalDateTime now) {
     return now.minusNanos(
         now.get(ChronoField.NANO_OF_SECOND) % Math.powExact(10, NANOSECOND_DIGITS - type.scale()));
   }

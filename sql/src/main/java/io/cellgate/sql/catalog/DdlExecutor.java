@@ -9,6 +9,8 @@ import io.cellgate.core.shard.Cluster;
 import io.cellgate.core.shard.Transaction;
 import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.schema.IndexDefinition;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -58,8 +60,9 @@ public final class DdlExecutor {
       String currentUser,
       Callback<Long> callback) {
     DdlOperation operation = new DdlOperation(cluster, loop);
+    LocalDateTime statementTime = LocalDateTime.now(ZoneOffset.UTC);
     Function<CatalogEditor, StatementEditor> createEditor =
-        editor -> new StatementEditor(editor, currentDatabase, currentUser);
+        editor -> new StatementEditor(editor, currentDatabase, currentUser, statementTime);
     Consumer<Commit<Optional<IndexBuild>>> onCommit =
         commit ->
             commit

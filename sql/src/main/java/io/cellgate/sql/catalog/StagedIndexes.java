@@ -7,6 +7,8 @@ import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Makes an ALTER TABLE with new indexes and other clauses atomic. Its first transaction only adds
@@ -14,16 +16,42 @@ import java.util.List;
  * new indexes take over those entries. No supported clause changes the key of an existing value.
  */
 final class StagedIndexes {
+  /** Leaves room for a suffix in a name of 64 characters. */
+  private static final int MAX_PREFIX_LENGTH = 54;
+
   private StagedIndexes() {}
 
   /** Returns {@code table} with the indexes that {@code altered}, its successor, has added. */
   static TableBuilder stageIndexes(CatalogTable table, CatalogTable altered) {
     TableBuilder staged = new TableBuilder(table);
     staged.removeIndexes(index -> !index.isEstablished() && altered.findIndex(index.id()) == null);
-    altered
-        .findIndexesAddedTo(table)
-        .forEach(index -> staged.appendIndex(stageIndex(index, table, altered)));
+    for (IndexDefinition index : altered.findIndexesAddedTo(table)) {
+      String name = chooseStagedName(index, table, altered);
+      staged.removeIndexes(other -> !other.isEstablished() && other.name().equalsIgnoreCase(name));
+      staged.appendIndex(stageIndex(index, name, table, altered));
+    }
     return staged;
+  }
+
+  /** An index that replaces one of its name needs another meanwhile, for DROP INDEX to name it. */
+  private static String chooseStagedName(
+      IndexDefinition index, CatalogTable table, CatalogTable altered) {
+    List<IndexDefinition> others =
+        Stream.concat(
+                table.definition().indexes().stream().filter(IndexDefinition::isEstablished),
+                altered.findIndexesAddedTo(table).stream().filter(added -> !added.equals(index)))
+            .toList();
+    String prefix =
+        index.name().length() > MAX_PREFIX_LENGTH
+            ? "index_" + Integer.toHexString(index.name().hashCode())
+            : index.name();
+    return Stream.concat(
+            Stream.of(index.name(), prefix + "_staged"),
+            IntStream.iterate(2, number -> number + 1)
+                .mapToObj(number -> prefix + "_staged_" + number))
+        .filter(name -> others.stream().noneMatch(other -> other.name().equalsIgnoreCase(name)))
+        .findFirst()
+        .orElseThrow();
   }
 
   /** Returns {@code table} as it would be without {@code build}. */
@@ -44,7 +72,7 @@ final class StagedIndexes {
     }
     for (int number = 0; number < added.size(); number++) {
       IndexDefinition built = build.indexes().get(number);
-      if (!hasSameKeys(stageIndex(added.get(number), table, altered), built)) {
+      if (!hasSameKeys(stageIndex(added.get(number), built.name(), table, altered), built)) {
         throw createChangedError(table);
       }
       builder.adoptEntries(added.get(number), built);
@@ -58,7 +86,7 @@ final class StagedIndexes {
   }
 
   private static IndexDefinition stageIndex(
-      IndexDefinition index, CatalogTable table, CatalogTable altered) {
+      IndexDefinition index, String name, CatalogTable table, CatalogTable altered) {
     List<Integer> keyColumns = new ArrayList<>();
     List<ColumnDefinition> stagedColumns = new ArrayList<>();
     for (int column : index.columns()) {
@@ -70,7 +98,7 @@ final class StagedIndexes {
       }
     }
     return new IndexDefinition(
-        index.id(), index.name(), keyColumns, index.unique(), false, false, stagedColumns);
+        index.id(), name, keyColumns, index.unique(), false, false, stagedColumns);
   }
 
   private static boolean hasSameKeys(IndexDefinition first, IndexDefinition second) {

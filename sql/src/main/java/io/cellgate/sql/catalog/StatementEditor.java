@@ -4,6 +4,7 @@ import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.ast.TableName;
 import io.cellgate.sql.type.Collation;
+import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -15,8 +16,14 @@ final class StatementEditor {
   private final CatalogObjects objects;
   private final @Nullable String currentDatabase;
   private final AccountEditor accounts;
+  private final LocalDateTime statementTime;
 
-  StatementEditor(CatalogEditor editor, @Nullable String currentDatabase, String currentUser) {
+  StatementEditor(
+      CatalogEditor editor,
+      @Nullable String currentDatabase,
+      String currentUser,
+      LocalDateTime statementTime) {
+    this.statementTime = statementTime;
     this.editor = editor;
     this.objects = editor.getObjects();
     this.currentDatabase = currentDatabase;
@@ -175,7 +182,7 @@ final class StatementEditor {
     List<DdlStatement.AddKey> addedKeys = new ArrayList<>();
     for (DdlStatement.Alteration alteration : alter.alterations()) {
       switch (alteration) {
-        case DdlStatement.AddColumn add -> builder.addColumn(add);
+        case DdlStatement.AddColumn add -> builder.addColumn(add, statementTime);
         case DdlStatement.ChangeColumn change ->
             builder.changeColumn(change.name(), change.column());
         case DdlStatement.RenameColumn rename ->

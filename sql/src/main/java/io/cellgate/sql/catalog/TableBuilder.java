@@ -12,7 +12,7 @@ import io.cellgate.sql.schema.ColumnDefinition;
 import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Collation;
-import io.cellgate.sql.type.Row;
+import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -133,7 +133,7 @@ final class TableBuilder {
     return resetsAutoIncrement;
   }
 
-  void addColumn(DdlStatement.AddColumn add) {
+  void addColumn(DdlStatement.AddColumn add, LocalDateTime statementTime) {
     if (add.ifNotExists() && findColumn(add.column().name()) >= 0) {
       return;
     }
@@ -142,7 +142,7 @@ final class TableBuilder {
         && getColumnIndex(createDefinition(), afterColumn) != columns.size() - 1) {
       throw SqlError.unsupported("adding a column before existing columns");
     }
-    appendColumn(new ColumnBuilder(add.column(), collation, false).fillExistingRows());
+    appendColumn(new ColumnBuilder(add.column(), collation, false).fillExistingRows(statementTime));
   }
 
   void changeColumn(String columnName, ColumnSpec spec) {
@@ -247,16 +247,6 @@ final class TableBuilder {
     indexes.set(
         indexes.indexOf(added),
         new IndexDefinition(built.id(), added.name(), added.columns(), added.unique(), true));
-    for (int part = 0; part < added.columns().size(); part++) {
-      int column = added.columns().get(part);
-      int builtColumn = built.columns().get(part);
-      if (builtColumn < 0) {
-        // A default such as the current time must be the value that was indexed.
-        Object indexedValue = built.readValue(Row.EMPTY, builtColumn);
-        columns.set(
-            column, new ColumnBuilder(columns.get(column)).setAbsentValue(indexedValue).build());
-      }
-    }
   }
 
   void removeIndexes(Predicate<IndexDefinition> selector) {

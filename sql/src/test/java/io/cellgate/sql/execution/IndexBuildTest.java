@@ -212,7 +212,7 @@ class IndexBuildTest {
   void keepsDroppedIndexUntilItsReplacementIsComplete() {
     database.run("CREATE UNIQUE INDEX i ON t (tenant, code)");
     startDdl("ALTER TABLE t DROP KEY i, ADD KEY i (code)");
-    database.loop.runUntil(() -> getIndexStates().contains("i write-only"));
+    database.loop.runUntil(() -> getIndexStates().size() == 2);
     assertThatThrownBy(() -> database.run("INSERT INTO t VALUES (0, -1, 0)"))
         .hasMessage("Duplicate entry '0-0' for key 't.i'");
     finishDdl();
@@ -241,6 +241,44 @@ class IndexBuildTest {
     assertThat(getIndexStates()).containsExactly("i readable");
     assertThat(database.run("SELECT COUNT(*) FROM t FORCE INDEX (i) GROUP BY added"))
         .containsExactly(Integer.toString(ROW_COUNT + 1));
+    database.assertStorageIsConsistent();
+  }
+
+  @Test
+  void dropOfAbandonedReplacementKeepsTheLiveKey() {
+    abandonReplacement();
+    assertThat(getIndexStates()).containsExactly("i readable", "i_staged write-only");
+    database.run("DROP INDEX i_staged ON t");
+
+    assertThat(getIndexStates()).containsExactly("i readable");
+    assertThatThrownBy(() -> database.run("INSERT INTO t VALUES (0, -1, 0)"))
+        .hasMessage("Duplicate entry '0-0' for key 't.i'");
+  }
+
+  @Test
+  void repeatedStatementRemovesAbandonedReplacement() {
+    abandonReplacement();
+    database.run("ALTER TABLE t DROP KEY i, ADD KEY i (code)");
+
+    assertThat(getIndexStates()).containsExactly("i readable");
+    database.assertStorageIsConsistent();
+  }
+
+  private void abandonReplacement() {
+    database.run("CREATE UNIQUE INDEX i ON t (tenant, code)");
+    startDdl("ALTER TABLE t DROP KEY i, ADD KEY i (code)");
+    database.loop.runUntil(() -> getIndexStates().size() == 2);
+    database.loop.discardTasks();
+  }
+
+  @Test
+  void fillsAddedColumnsWithOneTimestamp() {
+    String type = "DATETIME(6) DEFAULT CURRENT_TIMESTAMP(6)";
+    database.run(
+        "ALTER TABLE t ADD created " + type + ", ADD updated " + type + ", ADD INDEX (updated)");
+
+    assertThat(database.run("SELECT COUNT(*) FROM t WHERE created <> updated"))
+        .containsExactly("0");
     database.assertStorageIsConsistent();
   }
 
