@@ -31,7 +31,7 @@ class DifferentialIT {
   void statementsAgreeWithMySqlOrAreRefused() throws Exception {
     MySqlServer mysql = MySqlServer.getShared();
     long firstSeed = Long.getLong("differential.firstSeed", 0);
-    long seedCount = Long.getLong("differential.seedCount", 12);
+    long seedCount = Long.getLong("differential.seedCount", 64);
     List<DifferentialRun.Report> reports = new ArrayList<>();
     // Not the shared cluster: each schema change would make other tests' statements re-plan.
     try (TestCluster cluster =

@@ -258,9 +258,10 @@ public final class ParameterSignature {
       // Malformed text is converted where it is used, so that it raises its warning there.
       return Call.of(Operator.CONVERT, derived, new ParameterSlot(index, getActualType(value)));
     }
-    boolean isBytes =
-        value instanceof byte[] bytes
-            && (derived.kind() == TypeKind.JSON || Literals.decodeString(bytes) instanceof byte[]);
+    if (derived.kind() == TypeKind.JSON && value instanceof byte[]) {
+      throw SqlError.unsupported("a binary parameter beside a JSON value; send a string");
+    }
+    boolean isBytes = value instanceof byte[] bytes && Literals.decodeString(bytes) instanceof byte[];
     if (mode == Mode.CHARACTERS
         && !isBytes
         && derived.getFamily() == TypeFamily.STRING
