@@ -1,5 +1,7 @@
 package io.cellgate.cli.differential;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -83,6 +85,21 @@ class ValuesIT {
             .as(condition)
             .isEqualTo("9007199254740993");
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "NULLIF(YEAR(day), 0) DIV -3 FROM t",
+        "NULLIF(-3e0, id) FROM t",
+        "IF(id, ?, document) FROM t with BLOB:[]",
+        "(name, id) IN (('a', 1), (_binary'b', 2)) FROM t"
+      })
+  void formWithAnotherTypeInMySqlIsRefused(String query) throws Exception {
+    try (ProtocolClient client = connectToNewDatabase()) {
+      client.requireSuccess("CREATE TABLE t (id BIGINT PRIMARY KEY, day DATE, document JSON, name TEXT)");
+      assertThat(runStatement(client, "SELECT " + query)).isEqualTo("error 1235");
     }
   }
 

@@ -141,11 +141,25 @@ final class ArithmeticBinder {
 
   /** DIV reads text as a DECIMAL, and the other operators as a DOUBLE. */
   private BoundExpression toOperand(Operator operator, BoundExpression operand) {
+    if (operator == Operator.INTEGER_DIVIDE && isTextOfYear(operand)) {
+      // MySQL makes the quotient unsigned.
+      throw SqlError.unsupported("DIV of NULLIF(YEAR()); add a CAST");
+    }
     return operator == Operator.INTEGER_DIVIDE
             && operand.type().getFamily().isStringOrBytes()
             && !Coercions.isHexadecimal(operand)
         ? coercions.convert(operand, SqlType.ofDecimal(0))
         : coercions.toNumber(operand);
+  }
+
+  private static boolean isTextOfYear(BoundExpression operand) {
+    return operand instanceof Call call
+        && call.type().getFamily() == TypeFamily.STRING
+        && switch (call.operator()) {
+          case CONVERT, BRANCH_CONVERT -> call.getOperandType(0).equals(SqlType.YEAR) || isTextOfYear(call.operands().getFirst());
+          case CASE -> Logic.getBranches(call).stream().anyMatch(ArithmeticBinder::isTextOfYear);
+          default -> false;
+        };
   }
 
   /** The range of these results depends on whether a server takes the date as unsigned. */

@@ -218,6 +218,10 @@ final class ComparisonBinder {
       // MySQL then compares both bounds as text.
       throw SqlError.unsupported("a TIME BETWEEN bounds of different types; add a CAST");
     }
+    if (isTimeComparedAsText(value, unified.get(1))) {
+      // Both comparisons have one collation.
+      return bindBetween(coercions.toStrings(unified));
+    }
     return Call.of(
         Operator.AND,
         SqlType.TRUTH_VALUE,

@@ -153,7 +153,7 @@ final class DateFunctionBinder {
       }
     }
     BoundExpression number =
-        unit == IntervalUnit.SECOND ? coercions.toNumber(amount) : coercions.toLong(amount);
+        unit == IntervalUnit.SECOND ? toSeconds(amount) : coercions.toLong(amount);
     BoundExpression signedAmount =
         sign > 0
             ? number
@@ -171,6 +171,13 @@ final class DateFunctionBinder {
       type = SqlType.ofDateTime(Math.max(start.type().scale(), amountScale));
     }
     return Call.of(Operator.DATE_ADD, type, Constant.of(unit.name()), signedAmount, start);
+  }
+
+  /** MySQL reads text as a DECIMAL here, and so warns about empty text. */
+  private BoundExpression toSeconds(BoundExpression amount) {
+    return amount.type().getFamily() == TypeFamily.STRING
+        ? coercions.convert(coercions.convert(amount, SqlType.ofDecimal(SqlType.MAX_SCALE)), SqlType.DOUBLE)
+        : coercions.toNumber(amount);
   }
 
   private static Call bindTimeDifference(BoundExpression left, BoundExpression right) {
