@@ -1,7 +1,5 @@
 package io.cellgate.cli.differential;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,6 +19,8 @@ import java.util.List;
 import java.util.stream.Collectors;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Fixed expectations about values. They run on MySQL too, which shows that they are MySQL's. */
 class ValuesIT {
@@ -94,11 +94,12 @@ class ValuesIT {
         "NULLIF(YEAR(day), 0) DIV -3 FROM t",
         "NULLIF(-3e0, id) FROM t",
         "IF(id, ?, document) FROM t with BLOB:[]",
-        "(name, id) IN (('a', 1), (_binary'b', 2)) FROM t"
+        "(name, id) IN (('a', 1), (content, 2)) FROM t"
       })
   void formWithAnotherTypeInMySqlIsRefused(String query) throws Exception {
     try (ProtocolClient client = connectToNewDatabase()) {
-      client.requireSuccess("CREATE TABLE t (id BIGINT PRIMARY KEY, day DATE, document JSON, name TEXT)");
+      client.requireSuccess(
+          "CREATE TABLE t (id BIGINT PRIMARY KEY, day DATE, document JSON, name TEXT, content BLOB)");
       assertThat(runStatement(client, "SELECT " + query)).isEqualTo("error 1235");
     }
   }

@@ -156,7 +156,9 @@ final class ArithmeticBinder {
     return operand instanceof Call call
         && call.type().getFamily() == TypeFamily.STRING
         && switch (call.operator()) {
-          case CONVERT, BRANCH_CONVERT -> call.getOperandType(0).equals(SqlType.YEAR) || isTextOfYear(call.operands().getFirst());
+          case CONVERT, BRANCH_CONVERT ->
+              call.getOperandType(0).equals(SqlType.YEAR)
+                  || isTextOfYear(call.operands().getFirst());
           case CASE -> Logic.getBranches(call).stream().anyMatch(ArithmeticBinder::isTextOfYear);
           default -> false;
         };

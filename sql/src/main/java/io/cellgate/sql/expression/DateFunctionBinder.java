@@ -176,7 +176,8 @@ final class DateFunctionBinder {
   /** MySQL reads text as a DECIMAL here, and so warns about empty text. */
   private BoundExpression toSeconds(BoundExpression amount) {
     return amount.type().getFamily() == TypeFamily.STRING
-        ? coercions.convert(coercions.convert(amount, SqlType.ofDecimal(SqlType.MAX_SCALE)), SqlType.DOUBLE)
+        ? coercions.convert(
+            coercions.convert(amount, SqlType.ofDecimal(SqlType.MAX_SCALE)), SqlType.DOUBLE)
         : coercions.toNumber(amount);
   }
 

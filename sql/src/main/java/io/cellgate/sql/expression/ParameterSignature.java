@@ -261,7 +261,8 @@ public final class ParameterSignature {
     if (derived.kind() == TypeKind.JSON && value instanceof byte[]) {
       throw SqlError.unsupported("a binary parameter beside a JSON value; send a string");
     }
-    boolean isBytes = value instanceof byte[] bytes && Literals.decodeString(bytes) instanceof byte[];
+    boolean isBytes =
+        value instanceof byte[] bytes && Literals.decodeString(bytes) instanceof byte[];
     if (mode == Mode.CHARACTERS
         && !isBytes
         && derived.getFamily() == TypeFamily.STRING
