@@ -1,5 +1,6 @@
 package io.cellgate.node;
 
+import io.cellgate.node.read.RetainedSnapshots;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.node.primary.PrimaryTerm;
 import io.cellgate.node.service.MemoryBudget;
@@ -14,7 +15,6 @@ import io.cellgate.storage.Engine;
 import io.cellgate.storage.Eviction;
 import io.cellgate.storage.VersionStore;
 import java.io.UncheckedIOException;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,7 +43,7 @@ final class EngineWriter {
 
   private final NodeContext context;
   private final Engine engine;
-  private final LongSupplier evictionLimit;
+  private final RetainedSnapshots retainedSnapshots;
   private final StateTransfer transfer;
   private final SliceQueue queue;
   private final MemoryBudget.Account unflushedLog;
@@ -54,16 +54,15 @@ final class EngineWriter {
   private boolean flushing;
   private long lastFlushNanoTime;
 
-  /** While memory allows, no history above {@code evictionLimit} is evicted. */
   EngineWriter(
       NodeContext context,
       Engine engine,
       StateTransfer transfer,
       SliceQueue queue,
-      LongSupplier evictionLimit) {
+      RetainedSnapshots retainedSnapshots) {
     this.queue = queue;
     this.transfer = transfer;
-    this.evictionLimit = evictionLimit;
+    this.retainedSnapshots = retainedSnapshots;
     this.context = context;
     this.engine = engine;
     this.unflushedLog = context.loop().openAccount(context.loop().getBudgets().unflushedLog());
@@ -114,7 +113,7 @@ final class EngineWriter {
     boolean hasSpareMemory = versions.getMemoryBytes() < context.historyMemory().getLimitBytes(0.5);
     evictionTarget = getHistoryStart();
     if (versions.getMemoryBytes() < context.historyMemory().getLimitBytes(0.75)) {
-      evictionTarget = Math.min(evictionTarget, evictionLimit.getAsLong());
+      evictionTarget = Math.min(evictionTarget, retainedSnapshots.getEvictionLimit());
     }
     if (primary != null && hasSpareMemory) {
       long lowestPinned =
@@ -145,7 +144,7 @@ final class EngineWriter {
     if (versions.releaseStored()) {
       return true;
     }
-    Eviction eviction = transfer.isInstalling() ? null : context.state().startEviction(position);
+    Eviction eviction = transfer.isInstalling() || versions.isEvicting() ? null : context.state().startEviction(retainedSnapshots.prepareEviction(position));
     if (eviction == null) {
       return false;
     }

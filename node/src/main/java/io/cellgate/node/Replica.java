@@ -123,7 +123,7 @@ public final class Replica {
             context, retainedSnapshots, reads, engine, topology.getReplicas(spec.shard()), network);
     this.engineWriter =
         new EngineWriter(
-            context, engine, transfer, applyQueue, retainedSnapshots::getEvictionLimit);
+            context, engine, transfer, applyQueue, retainedSnapshots);
     this.reporter = node.reporter();
     this.primaryQueue = node.primaryQueue();
     this.requestMemory = new RequestMemory(scope.openAccount(node.budgets().requests()));

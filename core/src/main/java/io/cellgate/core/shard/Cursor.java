@@ -5,6 +5,9 @@ public interface Cursor extends AutoCloseable {
   /** The work of reaching one tombstone, in rows of a page's budget. */
   int TOMBSTONE_COST = 8;
 
+  /** A large value costs one more row for each time that it has this many bytes. */
+  int VALUE_BYTES_PER_COST = 2048;
+
   /** Moves to the next entry and returns whether there is one. */
   boolean advance();
 

@@ -48,6 +48,9 @@ final class RetainedSnapshot {
   boolean checkpointRequested;
   long retainedBytes;
 
+  /** The shard's written bytes when the cut was retained in memory. */
+  long startWrittenBytes;
+
   /**
    * Whether this replica offers the cut to sites that lack it. Not stored: a restart renews the
    * lease, so an abandoned cut could otherwise keep spreading to replicas where it has expired.

@@ -1,5 +1,6 @@
 package io.cellgate.node.read;
 
+import io.cellgate.storage.HistoryView;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.error.ClusterError;
@@ -37,7 +38,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The cuts that this replica keeps readable beyond its history, each under a lease. A cut starts in
- * memory. It becomes a checkpoint at once if it must be durable, else at its first renewal. Any
+ * memory. It becomes a checkpoint at once if it must be durable, else at its first renewal. That of a slow scan only reads the history, and becomes an engine snapshot when the history ends. Any
  * failure here releases a cut, and none stops the node. See journal/export.md.
  */
 public final class RetainedSnapshots {
@@ -54,6 +55,9 @@ public final class RetainedSnapshots {
   /** The part of a kind's quota that one account may take. An application often has only one. */
   private static final double ACCOUNT_SHARE = 0.75;
 
+  /** The cuts of slow scans hold no files and next to no memory, so their quota is larger. */
+  private static final int SCAN_QUOTA_FACTOR = 16;
+
   private final NodeContext context;
   private final Engine engine;
   private final Map<Long, RetainedSnapshot> cuts = new LinkedHashMap<>();
@@ -67,10 +71,12 @@ public final class RetainedSnapshots {
   private boolean checkingDisk;
   private long lastDiskCheckNanoTime;
   private long recoveryEpoch;
+  private VersionStore historySource;
 
   public RetainedSnapshots(NodeContext context, Engine engine) {
     this.context = context;
     this.engine = engine;
+    this.historySource = context.state().getVersions();
     this.overlayMemory = context.loop().openAccount(context.loop().getBudgets().snapshotOverlays());
     this.lastDiskCheckNanoTime = context.loop().nanoTime();
     this.recoveryEpoch = RecoveryEpoch.fromTerm(ShardState.readStoredEntry(engine).term());
@@ -99,9 +105,30 @@ public final class RetainedSnapshots {
     return limit;
   }
 
+  /**
+   * Returns how far the next eviction may go toward {@code position}. It stops at the cut of each
+   * slow scan, where a snapshot of the engine then replaces the history.
+   */
+  public long prepareEviction(long position) {
+    releaseInvalidCuts();
+    VersionStore versions = context.state().getVersions();
+    long limit = position;
+    for (RetainedSnapshot cut : cuts.values()) {
+      if (cut.position < position && cut.view instanceof HistoryView) {
+        if (versions.hasChangeThrough(cut.position)) {
+          limit = Math.min(limit, cut.position);
+        } else {
+          // The overlay has only the commits at or below the cut whose RESOLVE is above it.
+          cut.view = versions.retain(cut.position);
+        }
+      }
+    }
+    return limit;
+  }
+
   /** Releases the cuts whose lease or disk budget is spent. */
   void runMaintenance() {
-    releaseAfterForcedRecovery();
+    releaseInvalidCuts();
     overlayMemory.setUsedBytes(sumOverlayBytes(cuts.values()));
     if (cuts.isEmpty()) {
       return;
@@ -120,7 +147,7 @@ public final class RetainedSnapshots {
 
   /** Retains the cut of {@code request}, at or below which nothing is in doubt, and answers. */
   void retain(Call call, Request.RetainSnapshot request) {
-    releaseAfterForcedRecovery();
+    releaseInvalidCuts();
     RetainedSnapshot cut = cuts.get(request.terms().snapshotId());
     String quota = cut == null ? findExceededQuota(request.terms()) : null;
     if (quota != null) {
@@ -133,14 +160,16 @@ public final class RetainedSnapshots {
       VersionStore versions = context.state().getVersions();
       long position = request.options().position();
       long now = context.loop().nanoTime();
+      boolean isScan = request.terms().kind() == SnapshotKind.SCAN && !request.durable();
       cut =
           new RetainedSnapshot(
               request.terms(),
               position,
               versions.findLogIndex(position),
-              versions.retain(position),
+              isScan ? new HistoryView(versions, position) : versions.retain(position),
               now);
-      cut.checkpointDeadlineNanoTime = now + CHECKPOINT_WINDOW_NANOS;
+      cut.checkpointDeadlineNanoTime = isScan ? now : now + CHECKPOINT_WINDOW_NANOS;
+      cut.startWrittenBytes = context.state().getWrittenBytes();
       cuts.put(cut.getId(), cut);
     }
     if (request.durable() && !cut.isDurable()) {
@@ -170,7 +199,7 @@ public final class RetainedSnapshots {
 
   /** Takes ownership of {@code cut}, which was received from another holder. */
   void addCut(RetainedSnapshot cut) {
-    releaseAfterForcedRecovery();
+    releaseInvalidCuts();
     cuts.put(cut.getId(), cut);
   }
 
@@ -197,7 +226,7 @@ public final class RetainedSnapshots {
 
   /** Returns the cut {@code snapshotId}, or fails {@code call} with the reason and returns null. */
   @Nullable RetainedSnapshot findOrFail(long snapshotId, Call call) {
-    releaseAfterForcedRecovery();
+    releaseInvalidCuts();
     RetainedSnapshot cut = cuts.get(snapshotId);
     if (cut == null) {
       failCall(
@@ -238,6 +267,17 @@ public final class RetainedSnapshots {
     }
   }
 
+  private void releaseInvalidCuts() {
+    if (!historySource.equals(context.state().getVersions())) {
+      historySource = context.state().getVersions();
+      cuts.values().stream()
+          .filter(cut -> cut.view instanceof HistoryView)
+          .toList()
+          .forEach(cut -> release(cut, "the replica's state was replaced"));
+    }
+    releaseAfterForcedRecovery();
+  }
+
   /** A cut from before a forced recovery can contain writes that the recovery has discarded. */
   private void releaseAfterForcedRecovery() {
     long appliedEpoch = RecoveryEpoch.fromTerm(context.state().getApplied().term());
@@ -267,18 +307,19 @@ public final class RetainedSnapshots {
   @Nullable String findExceededQuota(RetentionOptions terms) {
     List<RetainedSnapshot> ofKind =
         cuts.values().stream().filter(cut -> cut.terms.kind() == terms.kind()).toList();
-    if (exceedsShare(ofKind, 1)) {
+    if (exceedsShare(terms.kind(), ofKind, 1)) {
       return terms.kind().getPluralName();
     }
     List<RetainedSnapshot> ofAccount =
         ofKind.stream().filter(cut -> cut.terms.account().equals(terms.account())).toList();
-    return !terms.account().isEmpty() && exceedsShare(ofAccount, ACCOUNT_SHARE)
+    return !terms.account().isEmpty() && exceedsShare(terms.kind(), ofAccount, ACCOUNT_SHARE)
         ? terms.kind().getPluralName() + " of user '" + terms.account() + "'"
         : null;
   }
 
-  private boolean exceedsShare(List<RetainedSnapshot> held, double share) {
-    return held.size() >= context.limits().maxRetainedSnapshots() * share
+  private boolean exceedsShare(SnapshotKind kind, List<RetainedSnapshot> held, double share) {
+    int factor = kind == SnapshotKind.SCAN ? SCAN_QUOTA_FACTOR : 1;
+    return held.size() >= context.limits().maxRetainedSnapshots() * factor * share
         || sumOverlayBytes(held) > overlayMemory.getLimitBytes(share);
   }
 
@@ -368,9 +409,6 @@ public final class RetainedSnapshots {
   private void checkDiskUsage() {
     List<RetainedSnapshot> durableCuts =
         cuts.values().stream().filter(RetainedSnapshot::isDurable).toList();
-    if (durableCuts.isEmpty()) {
-      return;
-    }
     List<Checkpoint> checkpoints = durableCuts.stream().map(cut -> (Checkpoint) cut.view).toList();
     checkingDisk = true;
     context
@@ -397,8 +435,13 @@ public final class RetainedSnapshots {
 
   private void enforceDiskBudgets(List<RetainedSnapshot> measuredCuts, DiskUsage usage) {
     for (int index = 0; index < measuredCuts.size(); index++) {
-      RetainedSnapshot cut = measuredCuts.get(index);
-      cut.retainedBytes = usage.retainedBytes().get(index);
+      measuredCuts.get(index).retainedBytes = usage.retainedBytes().get(index);
+    }
+    for (RetainedSnapshot cut : List.copyOf(cuts.values())) {
+      if (cut.view instanceof SnapshotView && !cut.checkpointRequested) {
+        // RocksDB does not report what a snapshot retains, so every later write counts.
+        cut.retainedBytes = context.state().getWrittenBytes() - cut.startWrittenBytes;
+      }
       String limit =
           RetainedSnapshot.findExceededLimit(cut.terms, cut.retainedBytes, usage.freeBytes());
       if (limit != null) {

@@ -59,6 +59,7 @@ public final class ShardState {
   private EntryId applied;
   private long closedPosition;
   private long lastSealPosition;
+  private long writtenBytes;
   private @Nullable Unfinished unfinished;
 
   public ShardState(Engine engine, RowCache rowCache, MemoryBudget.Account preparedMemory) {
@@ -140,6 +141,7 @@ public final class ShardState {
 
   private void markApplied(LogEntry entry) {
     applied = entry.getId();
+    writtenBytes += entry.payload().length;
     proofs.advanceTo(applied.index());
   }
 
@@ -302,6 +304,11 @@ public final class ShardState {
    */
   public long getLastSealPosition() {
     return lastSealPosition;
+  }
+
+  /** Returns the size of the entries that this process has applied. */
+  public long getWrittenBytes() {
+    return writtenBytes;
   }
 
   public EntryId getApplied() {

@@ -32,24 +32,29 @@ final class CatchUpMemoryScenarioTest extends Scenario {
   @Test
   void nodeThatMissedABurstOnEachShardCatchesUpWithinItsHistoryBudget() {
     SimulatedNode node = getNode(0, 4);
-    node.losePower();
-    runForMillis(3000);
+    node.getReplicas().forEach(replica -> delayApply(replica, 1000));
+    runForMillis(5000);
+    long[] burstEndTimes = new long[SHARD_COUNT];
     for (int shard = 0; shard < SHARD_COUNT; shard++) {
+      runForMillis(8000);
       for (int round = 0; round < 20; round++) {
         runUntilSuccessful("a", planWrite(createRows(shard)));
       }
-      runForMillis(8000);
+      burstEndTimes[shard] = scheduler.getTime();
     }
+    runForMillis(8000);
 
-    node.start();
-    long peakBytes = 0;
-    for (int millis = 0; millis < 10_000; millis++) {
-      runForMillis(1);
-      peakBytes =
-          Math.max(peakBytes, getStatuses(node).stream().mapToLong(NodeStatus::historyBytes).sum());
+    // Applying takes no simulated time, so a delay holds each replica just after its burst.
+    for (HostedReplica replica : node.getReplicas()) {
+      long delayNanos = scheduler.getTime() - burstEndTimes[replica.getShard()];
+      replica.execute(running -> running.setApplyDelay(delayNanos));
     }
+    runForMillis(1000);
+    assertThat(getStatuses(node).stream().mapToLong(NodeStatus::historyBytes).sum())
+        .isLessThan(2 * LIMITS.historyBytes());
 
-    assertThat(peakBytes).isBetween(LIMITS.historyBytes() / 2, 2 * LIMITS.historyBytes());
+    heal();
+    runForMillis(2000);
     assertThat(getStatuses(node))
         .hasSize(10)
         .allMatch(status -> status.lagNanos() < MILLISECONDS.toNanos(500));

@@ -35,6 +35,15 @@ public record AccessPath(IndexDefinition index, List<KeyCondition> conditions, b
     return conditions.stream().allMatch(condition -> condition.selectsSingleKeys(index));
   }
 
+  /** Returns the most spans that this path produces. */
+  long getSpanCount() {
+    long spanCount = 0;
+    for (KeyCondition condition : conditions) {
+      spanCount += condition.getSpanCount();
+    }
+    return spanCount;
+  }
+
   public boolean selectsAtMostOneRow() {
     return conditions.size() == 1
         && conditions.getFirst().getSpanCount() == 1

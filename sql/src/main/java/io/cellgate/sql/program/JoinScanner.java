@@ -98,6 +98,10 @@ final class JoinScanner {
     TableScan scan = scans.get(level);
     List<KeySpan> spans = level == 0 ? arguments.spans() : computeSpans(scan);
     ScanPosition resume = resumePositions.pollFirst();
+    if (level > 0 && resume == null) {
+      // Spans that turn out empty or equal cost as much to compute, and are never scanned.
+      budget.chargeKeys(Math.clamp(scan.path().getSpanCount() - spans.size(), 0, Integer.MAX_VALUE));
+    }
     matched[level] = resume != null && resume.matched();
     int firstIndex = resume == null ? 0 : resume.spanIndex();
     for (int index = firstIndex; index < spans.size(); index++) {

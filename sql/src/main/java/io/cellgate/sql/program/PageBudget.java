@@ -1,13 +1,11 @@
 package io.cellgate.sql.program;
 
+import io.cellgate.core.shard.Cursor;
 import io.cellgate.sql.type.ValueBudget;
 import java.util.function.BooleanSupplier;
 
 /** The work that one program call has left. */
 final class PageBudget {
-  /** A large value costs one more key for each time that it has this many bytes. */
-  private static final int BYTES_PER_KEY = 2048;
-
   private final BooleanSupplier hasProducedTooMuch = ValueBudget.getPageEndTest();
   private long remainingKeys;
   private long remainingBytes;
@@ -22,7 +20,7 @@ final class PageBudget {
   }
 
   void chargeValue(byte[] value) {
-    remainingKeys -= value.length / BYTES_PER_KEY;
+    remainingKeys -= value.length / Cursor.VALUE_BYTES_PER_COST;
   }
 
   void chargeOutput(long byteCount) {
