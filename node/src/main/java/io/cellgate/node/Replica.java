@@ -1,5 +1,6 @@
 package io.cellgate.node;
 
+import io.cellgate.node.service.MemoryBudget;
 import static io.cellgate.transport.MalformedMessageException.decodeMessage;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
@@ -65,6 +66,7 @@ public final class Replica {
   private final EngineWriter engineWriter;
   private final NodeReporter reporter;
   private final RequestMemory requestMemory;
+  private final MemoryBudget.Account outcomeMemory;
   private final SliceQueue primaryQueue;
   private final SliceQueue applyQueue;
   private final Runnable applyTask;
@@ -127,6 +129,7 @@ public final class Replica {
     this.reporter = node.reporter();
     this.primaryQueue = node.primaryQueue();
     this.requestMemory = new RequestMemory(scope.openAccount(node.budgets().requests()));
+    this.outcomeMemory = scope.openAccount(node.budgets().commitOutcomes());
     this.maintenanceTimer = node.maintenanceTimer();
     reporter.addReplica(topology.getReplicas().indexOf(spec), this::createReport);
     network.listen(Service.SHARD, RequestHandler::new);
@@ -277,6 +280,7 @@ public final class Replica {
     state
         .getOutcomes()
         .expireSingleShardBelow(entry.position() - context.limits().outcomeRetentionNanos());
+    state.getOutcomes().limitSingleShardMemory(outcomeMemory);
     engineWriter.recordApplied(entry);
     if (primary != null) {
       primary.onApplied();

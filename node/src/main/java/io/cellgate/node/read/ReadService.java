@@ -1,5 +1,7 @@
 package io.cellgate.node.read;
 
+import io.cellgate.node.service.RequestMemory;
+import io.cellgate.node.service.MemoryBudget;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cellgate.core.error.ClusterError;
@@ -83,6 +85,7 @@ public final class ReadService {
       new TreeSet<>(
           Comparator.<PendingRead>comparingLong(read -> read.awaitedPosition)
               .thenComparingLong(read -> read.sequence));
+  private final MemoryBudget.Account waitingMemory;
   private final LongAdder readsServed;
   private final LongAdder readsWaited;
   private final LongAdder freshnessRefusals;
@@ -93,6 +96,7 @@ public final class ReadService {
     this.context = context;
     this.state = context.state();
     this.queue = queue;
+    this.waitingMemory = context.loop().openAccount(context.loop().getBudgets().waitingReads());
     this.retainedSnapshots = retainedSnapshots;
     this.readsServed = context.counters().getCounter("node_reads_served_total");
     this.readsWaited = context.counters().getCounter("node_reads_waited_total");
@@ -126,10 +130,12 @@ public final class ReadService {
     while (!waiting.isEmpty() && waiting.first().awaitedPosition <= state.getClosedPosition()) {
       enqueueRead(waiting.removeFirst());
     }
+    recordWaitingMemory();
   }
 
   /** Refuses the requests whose deadline has passed. */
   public void expire() {
+    recordWaitingMemory();
     long now = context.loop().nanoTime();
     boolean readable = isReadable();
     for (Iterator<PendingRead> reads = waiting.iterator(); reads.hasNext(); ) {
@@ -319,13 +325,20 @@ public final class ReadService {
   }
 
   private boolean suspendRead(PendingRead read, long awaitedPosition) {
-    if (waiting.size() >= context.limits().maxWaitingReads()) {
+    if (waiting.size() >= context.limits().maxWaitingReads()
+        || waitingMemory.getUsedBytes() >= waitingMemory.getLimitBytes(1)) {
       queue.refuse(read.call);
       return false;
     }
     readsWaited.increment();
     read.awaitedPosition = awaitedPosition;
-    return waiting.add(read);
+    boolean added = waiting.add(read);
+    recordWaitingMemory();
+    return added;
+  }
+
+  private void recordWaitingMemory() {
+    waitingMemory.setUsedBytes((long) waiting.size() * RequestMemory.MIN_COUNTED_BYTES);
   }
 
   private void refuseRead(PendingRead read, String cause) {

@@ -12,6 +12,8 @@ import io.cellgate.replication.consensus.RateLimiter;
  * @param preparedWrites the writes of the PREPAREs that have no RESOLVE
  * @param ownPrepares those of them that the node's primaries have logged
  * @param requests large requests that are not answered yet
+ * @param waitingReads reads that wait for a position or for an outcome
+ * @param commitOutcomes the outcomes and outputs of recent single-shard commits
  * @param snapshotOverlays the versions that retained snapshots keep in memory
  * @param unflushedLog applied entries that a restart would replay; above it, engines are flushed
  * @param blockingTasks threads for the replicas' disk work. The log's writer is not among them, so
@@ -26,6 +28,8 @@ public record NodeBudgets(
     MemoryBudget preparedWrites,
     PrepareBudget ownPrepares,
     MemoryBudget requests,
+    MemoryBudget waitingReads,
+    MemoryBudget commitOutcomes,
     MemoryBudget snapshotOverlays,
     MemoryBudget unflushedLog,
     ConcurrencyLimit blockingTasks,
@@ -35,6 +39,7 @@ public record NodeBudgets(
     ConcurrencyLimit stateImports,
     RateLimiter stateSendRate) {
   private static final long MAX_UNFLUSHED_LOG_BYTES = 256 << 20;
+  private static final long MIN_SMALL_OBJECT_BYTES = 1 << 20;
   private static final int MAX_BLOCKING_TASKS = 24;
   private static final int MAX_FLUSHES = 2;
   private static final int MAX_SNAPSHOT_SCANS = 8;
@@ -52,6 +57,8 @@ public record NodeBudgets(
         preparedWrites,
         new PrepareBudget(preparedWrites),
         new MemoryBudget(memoryBytes),
+        new MemoryBudget(Math.max(memoryBytes, MIN_SMALL_OBJECT_BYTES)),
+        new MemoryBudget(Math.max(memoryBytes / 2, MIN_SMALL_OBJECT_BYTES)),
         new MemoryBudget(memoryBytes),
         new MemoryBudget(MAX_UNFLUSHED_LOG_BYTES),
         new ConcurrencyLimit(MAX_BLOCKING_TASKS),

@@ -4,8 +4,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Bounds the bytes of the large requests that a replica has received and not yet answered. */
 public final class RequestMemory {
-  /** The limits on the number of waiting requests bound the sum of smaller ones. */
-  private static final int MIN_COUNTED_BYTES = 4 << 10;
+  /** A smaller one is counted where it waits: as a read, or with its transaction. */
+  public static final int MIN_COUNTED_BYTES = 4 << 10;
 
   private final MemoryBudget.Account account;
 

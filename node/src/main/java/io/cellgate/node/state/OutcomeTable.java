@@ -1,5 +1,6 @@
 package io.cellgate.node.state;
 
+import io.cellgate.node.service.MemoryBudget;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.KeyValueReader;
@@ -17,12 +18,16 @@ import org.jspecify.annotations.Nullable;
  * The outcomes of recent commits on one shard, and the positions below which they are forgotten.
  */
 public final class OutcomeTable {
+  /** The heap of a single-shard outcome, beyond its output. */
+  private static final int OVERHEAD_BYTES = 128;
+
   /** Cross-shard outcomes and fences. Replicated state, which only a log entry deletes. */
   private final Map<TransactionId, LoggedOutcome> logged = new LinkedHashMap<>();
 
   /** In log order. No other shard depends on these, so they are not stored and expire locally. */
   private final LinkedHashMap<TransactionId, Outcome> singleShard = new LinkedHashMap<>();
 
+  private long singleShardBytes;
   private long watermark;
 
   /** Every single-shard commit above this position is in {@link #singleShard}. */
@@ -57,12 +62,30 @@ public final class OutcomeTable {
 
   void addSingleShard(TransactionId id, long position, byte[] output) {
     singleShard.put(id, new Outcome(Outcome.State.COMMITTED, position, output));
+    singleShardBytes += OVERHEAD_BYTES + output.length;
   }
 
   public void expireSingleShardBelow(long position) {
     while (!singleShard.isEmpty() && singleShard.firstEntry().getValue().position() < position) {
-      singleShardFloor = singleShard.pollFirstEntry().getValue().position();
+      expireOldestSingleShard();
     }
+  }
+
+  /**
+   * Charges the single-shard outcomes to {@code memory}, and expires the oldest beyond its limit.
+   * The newest stays, since its reply is not sent yet.
+   */
+  public void limitSingleShardMemory(MemoryBudget.Account memory) {
+    while (singleShard.size() > 1 && singleShardBytes > memory.getLimitBytes(1)) {
+      expireOldestSingleShard();
+    }
+    memory.setUsedBytes(singleShardBytes);
+  }
+
+  private void expireOldestSingleShard() {
+    Outcome oldest = singleShard.pollFirstEntry().getValue();
+    singleShardFloor = oldest.position();
+    singleShardBytes -= OVERHEAD_BYTES + oldest.output().length;
   }
 
   /** Records an outcome and returns the write that stores it. */

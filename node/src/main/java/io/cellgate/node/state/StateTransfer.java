@@ -1,5 +1,6 @@
 package io.cellgate.node.state;
 
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -28,6 +29,11 @@ public final class StateTransfer implements SnapshotStore {
   private static final long INSTALL_RETRY_DELAY_NANOS = SECONDS.toNanos(1);
   private static final long EVICTION_POLL_NANOS = MILLISECONDS.toNanos(10);
   private static final long THROTTLE_DELAY_NANOS = MILLISECONDS.toNanos(20);
+
+  /** A transfer that does not fit fills the disk, which stops the log of all replicas. */
+  private static final long FULL_DISK_RETRY_NANOS = MINUTES.toNanos(10);
+
+  private static final double FREE_SPACE_MARGIN = 1.1;
   private static final int CHUNK_BYTES = 256 << 10;
   private static final byte[] END_OF_KEYS = {(byte) 0xFF, (byte) 0xFF};
 
@@ -36,6 +42,11 @@ public final class StateTransfer implements SnapshotStore {
   private final ShardState state;
   private final Runnable onReplaced;
   private boolean installing;
+
+  /** Until {@link #retryNanoTime}, a transfer starts only with more space than the last one had. */
+  private long requiredFreeBytes;
+
+  private long retryNanoTime;
 
   public StateTransfer(ReplicaScope loop, Engine engine, ShardState state, Runnable onReplaced) {
     this.loop = loop;
@@ -170,6 +181,12 @@ public final class StateTransfer implements SnapshotStore {
   private final class ImageSink extends Steps implements Sink {
     private final Engine.Import replacement;
     private Cancellable permit = Cancellable.NONE;
+    private long writtenBytes;
+
+    /** Both are written by the first step, and read on the event loop only after it has ended. */
+    private long initialFreeBytes;
+
+    private boolean lackedSpace;
 
     ImageSink(Engine.Import replacement) {
       this.replacement = replacement;
@@ -182,7 +199,34 @@ public final class StateTransfer implements SnapshotStore {
 
     @Override
     public void writeChunk(byte[] chunk, Consumer<Boolean> onResult) {
-      runStep(() -> tryAdd(replacement, chunk), onResult);
+      boolean isFirst = writtenBytes == 0;
+      long requiredBytes = loop.nanoTime() - retryNanoTime < 0 ? requiredFreeBytes : 0;
+      writtenBytes += chunk.length;
+      runStep(
+          () -> {
+            if (isFirst && chunk.length > 0) {
+              initialFreeBytes = findFreeBytes();
+              lackedSpace = initialFreeBytes < requiredBytes;
+            }
+            return !lackedSpace && tryAdd(replacement, chunk);
+          },
+          written -> {
+            if (!written && !lackedSpace) {
+              requiredFreeBytes =
+                  (long) (Math.min(initialFreeBytes, writtenBytes) * FREE_SPACE_MARGIN);
+              retryNanoTime = loop.nanoTime() + FULL_DISK_RETRY_NANOS;
+            }
+            onResult.accept(written);
+          });
+    }
+
+    private long findFreeBytes() {
+      try {
+        return engine.getFreeDiskBytes();
+      } catch (UncheckedIOException _) {
+        // The write reports what is wrong with the disk.
+        return Long.MAX_VALUE;
+      }
     }
 
     @Override

@@ -1,5 +1,8 @@
 package io.cellgate.node.state;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import java.lang.management.ManagementFactory;
+import com.sun.management.ThreadMXBean;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -207,6 +210,40 @@ class ShardStateTest {
 
     applyCommand(30, new Command.Resolve(ID, 20));
     assertThat(state.getVersions().get(KEY, 20)).isEqualTo(VALUE);
+  }
+
+  @Test
+  void oldestSingleShardOutcomesExpireBeyondTheirBudget() {
+    MemoryBudget.Account memory = new MemoryBudget(2500).openAccount();
+    for (int position = 10; position <= 30; position += 10) {
+      applyCommand(
+          position,
+          new Command.Commit(new TransactionId(position - 1, 1), PREPARE.writeSet(), new byte[1000]));
+      state.getOutcomes().limitSingleShardMemory(memory);
+    }
+
+    assertThat(state.findOutcome(new TransactionId(9, 1))).isNull();
+    assertThat(state.getOutcomes().mayBeExpired(new TransactionId(9, 1), false)).isTrue();
+    assertThat(state.findOutcome(new TransactionId(19, 1))).isNotNull();
+    assertThat(memory.getUsedBytes()).isBetween(2000L, 2500L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "C19: a large command is decoded in one task of the event loop",
+      withExceptions = AssertionError.class)
+  void eachStepOfALargeCommitDoesABoundedPartOfTheWork() {
+    List<Write> writes =
+        IntStream.range(0, 100_000)
+            .mapToObj(id -> new Write(new ByteWriter().writeInt(id).toByteArray(), new byte[100]))
+            .toList();
+    var commit = new Command.Commit(ID, new Command.WriteSet(writes, List.of()), new byte[0]);
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    for (byte[] payload : Fragments.split(commit, 256 << 10)) {
+      long startBytes = threads.getCurrentThreadAllocatedBytes();
+      applyPayload(state.getClosedPosition() + 1, payload);
+      assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(4 << 20);
+    }
   }
 
   private void applyCommand(long position, Command command) {

@@ -1,5 +1,9 @@
 package io.cellgate.node.state;
 
+import io.cellgate.core.shard.KeyRange;
+import io.cellgate.storage.StateChunk;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -105,6 +109,48 @@ class StateTransferTest {
         openFailingSink(new UncheckedIOException(new IOException("Too many open files")));
     assertThatThrownBy(() -> sink.install(Assertions::fail))
         .hasRootCauseMessage("Too many open files");
+  }
+
+  @Test
+  void transferThatFilledTheDiskIsRepeatedOnlyWithMoreFreeSpace() {
+    byte[] chunk = createChunk();
+    AtomicLong freeBytes = new AtomicLong(chunk.length / 2);
+    AtomicInteger writeCount = new AtomicInteger();
+    Engine.Import files =
+        createProxy(
+            Engine.Import.class,
+            (_, _, _) -> {
+              writeCount.incrementAndGet();
+              if (freeBytes.get() < chunk.length) {
+                throw new UncheckedIOException(new IOException("No space left on device"));
+              }
+              return null;
+            });
+    Engine target =
+        createProxy(
+            Engine.class,
+            (_, method, _) -> method.getName().equals("startImport") ? files : freeBytes.get());
+    ReplicaScope scope =
+        new ReplicaScope(new QueueLoop(), NodeBudgets.create(0, 0), Assertions::fail);
+    StateTransfer transfer = new StateTransfer(scope, target, state, () -> {});
+    List<Boolean> results = new ArrayList<>();
+    for (int attempt = 0; attempt < 4; attempt++) {
+      if (attempt == 3) {
+        freeBytes.set(chunk.length);
+      }
+      transfer.openSink().writeChunk(chunk, results::add);
+      runTasks();
+    }
+
+    assertThat(results).containsExactly(false, false, false, true);
+    assertThat(writeCount).hasValue(2);
+  }
+
+  private byte[] createChunk() {
+    assertThat(engine.tryWrite(List.of(new Write(KEY, new byte[1000])), List.of())).isTrue();
+    try (Engine.Snapshot snapshot = engine.createSnapshot()) {
+      return StateChunk.readChunk(snapshot, KeyRange.ALL_KEYS, 1).bytes();
+    }
   }
 
   private void runTasks() {

@@ -47,6 +47,7 @@ final class ChecksumStateMachine implements ReplicatedLog.Listener, SnapshotStor
   private long proofTime = Long.MIN_VALUE;
   private long proofIndex;
   private long missedNanos;
+  private long chunkDelayNanos;
 
   ChecksumStateMachine(
       SimulatedReplica replica,
@@ -97,6 +98,11 @@ final class ChecksumStateMachine implements ReplicatedLog.Listener, SnapshotStor
 
   long getProofAgeNanos() {
     return process.nanoTime() + missedNanos - proofTime;
+  }
+
+  /** Makes each chunk of an image take as long as one of a large shard would. */
+  void setChunkDelay(long delayNanos) {
+    chunkDelayNanos = delayNanos;
   }
 
   void setApplySuspended(boolean applySuspended) {
@@ -165,7 +171,11 @@ final class ChecksumStateMachine implements ReplicatedLog.Listener, SnapshotStor
       @Override
       public void readChunk(Consumer<byte[]> callback) {
         byte[] next = readCount++ < SNAPSHOT_CHUNK_COUNT ? chunk : new byte[0];
-        process.executeBlocking(() -> next, callback);
+        if (chunkDelayNanos == 0) {
+          process.executeBlocking(() -> next, callback);
+        } else {
+          process.schedule(chunkDelayNanos, () -> callback.accept(next));
+        }
       }
 
       @Override

@@ -1,5 +1,6 @@
 package io.cellgate.simulation.replication;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -63,6 +64,15 @@ final class StateTransferLimitsTest {
             MILLISECONDS.toNanos(50), SECONDS.toNanos(5), 4096, 16384, 4096, 1 << 20, 400);
     assertThat(measureOutageMillis(new SimulatedShard(1, 40, slow).createCluster()))
         .isLessThan(5000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "N58: after a site loss, commits wait for the whole state transfer of a large shard",
+      withExceptions = AssertionError.class)
+  void siteLossDuringALongTransferStopsWritesForAtMost30Seconds() {
+    shard.replicas.forEach(replica -> replica.stateMachine.setChunkDelay(SECONDS.toNanos(2)));
+    assertThat(measureOutageMillis(shard)).isLessThan(30_000);
   }
 
   /** Loses site a just after a replica has returned that needs the whole state. */

@@ -1,5 +1,9 @@
 package io.cellgate.simulation.scenario;
 
+import io.cellgate.simulation.workload.ListProgram;
+import io.cellgate.transport.protocol.Request;
+import java.util.Collections;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -58,6 +62,25 @@ final class CatchUpMemoryScenarioTest extends Scenario {
     assertThat(getStatuses(node))
         .hasSize(10)
         .allMatch(status -> status.lagNanos() < MILLISECONDS.toNanos(500));
+  }
+
+  @Test
+  void readsThatWaitAreLimitedForTheWholeNode() {
+    List<HostedReplica> replicas = getNode(0, 4).getReplicas();
+    for (HostedReplica replica : replicas) {
+      long futurePosition = replica.findStatus().closedPosition() + SECONDS.toNanos(100);
+      Request read =
+          new Request.Read(
+              new Request.ReadOptions(
+                  futurePosition, Request.ReadOptions.UNCHECKED, SECONDS.toNanos(2)),
+              ListProgram.createFullScan(replica.getShard(), 1));
+      getRouter("c").call(replica, Collections.nCopies(100, read), _ -> {});
+    }
+    runForMillis(500);
+
+    // The least budget, 1 MiB, is for 256 reads, and the replicas' minimum shares add half.
+    assertThat(getStatuses(getNode(0, 4)).stream().mapToInt(NodeStatus::waitingReadCount).sum())
+        .isBetween(256, 384);
   }
 
   private static Row[] createRows(int shard) {

@@ -1,5 +1,14 @@
 package io.cellgate.sql.execution;
 
+import io.cellgate.sql.catalog.CatalogPrograms;
+import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.shard.ShardRequest;
+import io.cellgate.core.shard.ShardView;
+import io.cellgate.core.shard.Cursor;
+import java.util.Arrays;
+import java.util.List;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.sql.program.PageLimits;
@@ -38,6 +47,65 @@ final class PageCostTest {
     // Each page of keys is one scan, and is then read by transactions of its own.
     assertThat(Collections.frequency(cluster.getOperations(), "scan")).isGreaterThan(5);
     database.assertStorageIsConsistent();
+  }
+
+  @Test
+  void scanForTheHighestIdEndsItsPageInARunOfTombstones() {
+    database.run("CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY)");
+    cluster.raiseRecoveryEpoch(0);
+    cluster.startRecording();
+    database.run("INSERT INTO t VALUES (NULL)");
+    // The catalog's program with the ordinal of SCAN_MAX_ID.
+    byte[] program = {0, 7};
+    ShardRequest scan =
+        cluster.getBatches().stream()
+            .flatMap(List::stream)
+            .filter(request -> Arrays.equals(request.program(), program))
+            .findFirst()
+            .orElseThrow();
+    InvocationHandler tombstones =
+        (_, method, _) -> method.getName().equals("scan") ? new TombstoneCursor() : null;
+    var view =
+        (ShardView)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {ShardView.class}, tombstones);
+
+    assertThat(CatalogPrograms.decode(program).execute(view, scan.arguments(), null, new ByteWriter()))
+        .as("the continuation")
+        .isNotNull();
+  }
+
+  /** A million deleted keys, which one call skips unless the caller stops at them. */
+  private static final class TombstoneCursor implements Cursor {
+    private int remainingCount;
+
+    @Override
+    public void stopAtTombstones() {
+      remainingCount = 1_000_000;
+    }
+
+    @Override
+    public boolean advance() {
+      return remainingCount-- > 0;
+    }
+
+    @Override
+    public boolean isTombstone() {
+      return true;
+    }
+
+    @Override
+    public byte[] getKey() {
+      return new ByteWriter().writeInt(remainingCount).toByteArray();
+    }
+
+    @Override
+    public byte[] getValue() {
+      throw new IllegalStateException("a tombstone has no value");
+    }
+
+    @Override
+    public void close() {}
   }
 
   private void createLargeRows() {
