@@ -1,5 +1,6 @@
 package io.cellgate.sql.execution;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cellgate.sql.catalog.CatalogPrograms;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.ShardRequest;
@@ -54,6 +55,8 @@ final class PageCostTest {
     database.run("CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY)");
     cluster.raiseRecoveryEpoch(0);
     cluster.startRecording();
+    assertThatThrownBy(() -> database.run("INSERT INTO t VALUES (NULL)"))
+        .hasMessageContaining("reset after a forced recovery");
     database.run("INSERT INTO t VALUES (NULL)");
     // The catalog's program with the ordinal of SCAN_MAX_ID.
     byte[] program = {0, 7};
