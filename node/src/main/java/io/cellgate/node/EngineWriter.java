@@ -1,8 +1,8 @@
 package io.cellgate.node;
 
-import io.cellgate.node.read.RetainedSnapshots;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.node.primary.PrimaryTerm;
+import io.cellgate.node.read.RetainedSnapshots;
 import io.cellgate.node.service.MemoryBudget;
 import io.cellgate.node.service.NodeContext;
 import io.cellgate.node.service.SliceQueue;
@@ -144,7 +144,10 @@ final class EngineWriter {
     if (versions.releaseStored()) {
       return true;
     }
-    Eviction eviction = transfer.isInstalling() || versions.isEvicting() ? null : context.state().startEviction(retainedSnapshots.prepareEviction(position));
+    Eviction eviction =
+        transfer.isInstalling() || versions.isEvicting()
+            ? null
+            : context.state().startEviction(retainedSnapshots.prepareEviction(position));
     if (eviction == null) {
       return false;
     }

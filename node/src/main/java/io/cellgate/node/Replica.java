@@ -1,6 +1,5 @@
 package io.cellgate.node;
 
-import io.cellgate.node.service.MemoryBudget;
 import static io.cellgate.transport.MalformedMessageException.decodeMessage;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
@@ -16,6 +15,7 @@ import io.cellgate.node.read.ReadService;
 import io.cellgate.node.read.RetainedSnapshots;
 import io.cellgate.node.read.SnapshotReads;
 import io.cellgate.node.service.Call;
+import io.cellgate.node.service.MemoryBudget;
 import io.cellgate.node.service.NodeContext;
 import io.cellgate.node.service.ReplicaScope;
 import io.cellgate.node.service.RequestMemory;
@@ -123,9 +123,7 @@ public final class Replica {
     this.snapshotReads =
         new SnapshotReads(
             context, retainedSnapshots, reads, engine, topology.getReplicas(spec.shard()), network);
-    this.engineWriter =
-        new EngineWriter(
-            context, engine, transfer, applyQueue, retainedSnapshots);
+    this.engineWriter = new EngineWriter(context, engine, transfer, applyQueue, retainedSnapshots);
     this.reporter = node.reporter();
     this.primaryQueue = node.primaryQueue();
     this.requestMemory = new RequestMemory(scope.openAccount(node.budgets().requests()));

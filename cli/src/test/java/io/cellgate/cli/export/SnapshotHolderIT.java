@@ -89,15 +89,15 @@ class SnapshotHolderIT {
       for (Connection connection : connections) {
         startScan(connection);
       }
-      Waiting.waitUntil("the account has its share", () -> countScansInSiteC() == 48);
+      Waiting.waitUntil("every scan is retained", () -> countScansInSiteC() == 70);
       assertThat(cluster.runCommand("cuts", "list").requireSuccess())
           .contains("slow scan of user 'analyst', connection " + connectionId + " in site c");
       assertThat(runExport("1m").requireSuccess()).contains("retained on 3 replicas");
-      assertThat(countScansInSiteC()).isEqualTo(48);
+      assertThat(countScansInSiteC()).isEqualTo(70);
 
       connections.add(cluster.connect("c", database));
       startScan(connections.getLast());
-      Waiting.waitUntil("another account's scan is retained", () -> countScansInSiteC() == 49);
+      Waiting.waitUntil("another account's scan is retained", () -> countScansInSiteC() == 71);
     } finally {
       for (Connection connection : connections) {
         connection.abort(Runnable::run);

@@ -1,7 +1,5 @@
 package io.cellgate.node.read;
 
-import io.cellgate.node.service.RequestMemory;
-import io.cellgate.node.service.MemoryBudget;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cellgate.core.error.ClusterError;
@@ -10,7 +8,9 @@ import io.cellgate.core.shard.Cluster;
 import io.cellgate.core.shard.KeyValueReader;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.node.service.Call;
+import io.cellgate.node.service.MemoryBudget;
 import io.cellgate.node.service.NodeContext;
+import io.cellgate.node.service.RequestMemory;
 import io.cellgate.node.state.FreshnessProofs;
 import io.cellgate.node.state.Intent;
 import io.cellgate.node.state.ShardState;

@@ -1,6 +1,5 @@
 package io.cellgate.node.read;
 
-import io.cellgate.storage.HistoryView;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.error.ClusterError;
@@ -13,6 +12,7 @@ import io.cellgate.replication.RecoveryEpoch;
 import io.cellgate.storage.Checkpoint;
 import io.cellgate.storage.Engine;
 import io.cellgate.storage.EngineCorruptedException;
+import io.cellgate.storage.HistoryView;
 import io.cellgate.storage.SnapshotView;
 import io.cellgate.storage.VersionStore;
 import io.cellgate.storage.Write;
@@ -38,7 +38,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The cuts that this replica keeps readable beyond its history, each under a lease. A cut starts in
- * memory. It becomes a checkpoint at once if it must be durable, else at its first renewal. That of a slow scan only reads the history, and becomes an engine snapshot when the history ends. Any
+ * memory. It becomes a checkpoint at once if it must be durable, else at its first renewal. That of
+ * a slow scan only reads the history, and becomes an engine snapshot when the history ends. Any
  * failure here releases a cut, and none stops the node. See journal/export.md.
  */
 public final class RetainedSnapshots {

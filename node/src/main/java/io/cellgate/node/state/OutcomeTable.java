@@ -1,9 +1,9 @@
 package io.cellgate.node.state;
 
-import io.cellgate.node.service.MemoryBudget;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.KeyValueReader;
+import io.cellgate.node.service.MemoryBudget;
 import io.cellgate.storage.Write;
 import io.cellgate.transport.protocol.Reply.Outcome;
 import io.cellgate.transport.protocol.TransactionId;

@@ -1,11 +1,9 @@
 package io.cellgate.node.state;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import java.lang.management.ManagementFactory;
-import com.sun.management.ThreadMXBean;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.node.service.MemoryBudget;
 import io.cellgate.replication.LogEntry;
@@ -15,12 +13,14 @@ import io.cellgate.storage.RowCache;
 import io.cellgate.storage.Write;
 import io.cellgate.transport.protocol.Reply.Outcome;
 import io.cellgate.transport.protocol.TransactionId;
+import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ShardStateTest {
   private static final byte[] KEY = {1};
@@ -218,7 +218,8 @@ class ShardStateTest {
     for (int position = 10; position <= 30; position += 10) {
       applyCommand(
           position,
-          new Command.Commit(new TransactionId(position - 1, 1), PREPARE.writeSet(), new byte[1000]));
+          new Command.Commit(
+              new TransactionId(position - 1, 1), PREPARE.writeSet(), new byte[1000]));
       state.getOutcomes().limitSingleShardMemory(memory);
     }
 

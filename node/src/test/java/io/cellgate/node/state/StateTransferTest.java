@@ -1,14 +1,11 @@
 package io.cellgate.node.state;
 
-import io.cellgate.core.shard.KeyRange;
-import io.cellgate.storage.StateChunk;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.runtime.EventLoop;
+import io.cellgate.core.shard.KeyRange;
 import io.cellgate.node.service.MemoryBudget;
 import io.cellgate.node.service.NodeBudgets;
 import io.cellgate.node.service.ReplicaScope;
@@ -19,6 +16,7 @@ import io.cellgate.storage.EngineCorruptedException;
 import io.cellgate.storage.Eviction;
 import io.cellgate.storage.MemoryEngine;
 import io.cellgate.storage.RowCache;
+import io.cellgate.storage.StateChunk;
 import io.cellgate.storage.VersionStore;
 import io.cellgate.storage.Write;
 import io.cellgate.transport.protocol.TransactionId;
@@ -33,6 +31,8 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Assertions;

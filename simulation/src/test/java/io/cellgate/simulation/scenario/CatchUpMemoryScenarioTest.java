@@ -1,10 +1,7 @@
 package io.cellgate.simulation.scenario;
 
-import io.cellgate.simulation.workload.ListProgram;
-import io.cellgate.transport.protocol.Request;
-import java.util.Collections;
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.node.NodeLimits;
@@ -12,7 +9,10 @@ import io.cellgate.node.NodeStatus;
 import io.cellgate.simulation.cluster.ClusterConfig;
 import io.cellgate.simulation.cluster.HostedReplica;
 import io.cellgate.simulation.cluster.SimulatedNode;
+import io.cellgate.simulation.workload.ListProgram;
 import io.cellgate.simulation.workload.Row;
+import io.cellgate.transport.protocol.Request;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;

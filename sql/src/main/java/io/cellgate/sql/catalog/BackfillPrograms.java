@@ -48,7 +48,10 @@ final class BackfillPrograms {
       for (int cost = 0; cost < ShardProgram.MAX_KEYS_PER_PAGE && cursor.advance(); ) {
         keys.add(cursor.getKey());
         // The size of the listed rows also bounds the transactions that then read them.
-        cost += cursor.isTombstone() ? Cursor.TOMBSTONE_COST : 1 + cursor.getValue().length / Cursor.VALUE_BYTES_PER_COST;
+        cost +=
+            cursor.isTombstone()
+                ? Cursor.TOMBSTONE_COST
+                : 1 + cursor.getValue().length / Cursor.VALUE_BYTES_PER_COST;
       }
     }
     encodeKeys(output, keys);

@@ -100,7 +100,8 @@ final class JoinScanner {
     ScanPosition resume = resumePositions.pollFirst();
     if (level > 0 && resume == null) {
       // Spans that turn out empty or equal cost as much to compute, and are never scanned.
-      budget.chargeKeys(Math.clamp(scan.path().getSpanCount() - spans.size(), 0, Integer.MAX_VALUE));
+      budget.chargeKeys(
+          Math.clamp(scan.path().getSpanCount() - spans.size(), 0, Integer.MAX_VALUE));
     }
     matched[level] = resume != null && resume.matched();
     int firstIndex = resume == null ? 0 : resume.spanIndex();

@@ -1,20 +1,20 @@
 package io.cellgate.sql.execution;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.cellgate.sql.catalog.CatalogPrograms;
+
 import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.ShardView;
-import io.cellgate.core.shard.Cursor;
-import java.util.Arrays;
-import java.util.List;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
-import static org.assertj.core.api.Assertions.assertThat;
-
+import io.cellgate.sql.catalog.CatalogPrograms;
 import io.cellgate.sql.program.PageLimits;
 import io.cellgate.sql.testing.MemoryCluster;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -73,7 +73,8 @@ final class PageCostTest {
             Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {ShardView.class}, tombstones);
 
-    assertThat(CatalogPrograms.decode(program).execute(view, scan.arguments(), null, new ByteWriter()))
+    assertThat(
+            CatalogPrograms.decode(program).execute(view, scan.arguments(), null, new ByteWriter()))
         .as("the continuation")
         .isNotNull();
   }
