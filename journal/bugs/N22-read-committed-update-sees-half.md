@@ -19,3 +19,8 @@ Validating the scanned ranges instead of locking them was rejected by reading: a
 ## Cost
 
 A statement of several pages runs its first page twice, and blocks writers in the ranges that it has scanned until it ends.
+It also waits for locked rows that do not match: see [F24](F24-paged-update-waits-for-other-rows.md).
+
+## A bug of the fix
+
+A model tester found that the ranges outlasted the response by one link delay, as in N31. The response now waits for their release (`StatementCutIT.responseOfAStatementOfSeveralPagesFollowsTheReleaseOfItsRanges`).

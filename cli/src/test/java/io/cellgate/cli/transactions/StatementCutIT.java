@@ -14,6 +14,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A locking statement reads one cut, which has all that the previous holders committed. */
 class StatementCutIT extends AbstractTransactionIT {
@@ -52,6 +53,35 @@ class StatementCutIT extends AbstractTransactionIT {
     // If the two statements deadlock, the insert is the younger one, and its router repeats it.
     assertThat(await(update)).isIn("1", "3");
     assertThat(await(insert)).isEqualTo("2");
+  }
+
+  @Test
+  void responseOfAStatementOfSeveralPagesFollowsTheReleaseOfItsRanges() throws Exception {
+    List<Long> ids = listIds(0, 6000);
+    createItems(ids);
+    for (int round = 0; round < 3; round++) {
+      third.begin(READ_COMMITTED);
+      third.execute("UPDATE items SET n = 1 WHERE flag = 1");
+
+      assertThat(
+              first.run("SELECT n FROM items WHERE id = " + ids.getFirst() + " FOR UPDATE NOWAIT"))
+          .isEqualTo("0");
+      third.execute("COMMIT");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F24: a statement of several pages locks ranges, so it waits for every locked row",
+      withExceptions = AssertionError.class)
+  void updateOfSeveralPagesPassesALockedRowThatDoesNotMatch() throws Exception {
+    List<Long> ids = listIds(0, 6000);
+    createItems(ids);
+    second.execute("BEGIN", "UPDATE items SET n = 2 WHERE id = " + ids.getFirst());
+    first.execute("SET innodb_lock_wait_timeout = 1");
+    first.begin(READ_COMMITTED);
+
+    assertThat(first.run("UPDATE items SET n = 1 WHERE flag = 1")).isEqualTo("0");
   }
 
   /** The filter is slow, so that the other transaction commits between two parts of the page. */

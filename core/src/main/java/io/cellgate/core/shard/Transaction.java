@@ -51,8 +51,8 @@ public interface Transaction extends ShardSession {
   default void cancelStatement() {}
 
   /**
-   * Runs {@code action}, at once or later, when the shards have released the locks of this ended
-   * transaction, or have not answered in time.
+   * Runs {@code action}, at once or later, when the shards have released the locks that this
+   * transaction has given up, or have not answered in time.
    */
   default void whenLocksReleased(Runnable action) {
     action.run();

@@ -92,7 +92,7 @@ public final class PrimaryTerm {
               transaction,
               new Reply.Failed(ClusterError.INTERRUPTED, "Query execution was interrupted"));
         }
-        call.reply(Reply.Outcome.ABORTED);
+        call.reply(new Reply.Released());
       }
       case Request.CancelBatch cancel -> {
         OpenTransaction transaction = findTransaction(call, cancel.owner());
@@ -105,6 +105,7 @@ public final class PrimaryTerm {
         if (transaction != null) {
           locks.releaseRanges(transaction.owner, 0, KeyRange.ALL_KEYS);
         }
+        call.reply(new Reply.Released());
       }
       case Request.RetainHistory retain -> historyLeases.add(retain.snapshot());
       case Request.DeadlockProbe probe -> {

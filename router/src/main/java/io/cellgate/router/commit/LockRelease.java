@@ -6,10 +6,9 @@ import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.transport.protocol.NodeLink;
 import io.cellgate.transport.protocol.Request;
-import io.cellgate.transport.protocol.TransactionId;
 import org.jspecify.annotations.Nullable;
 
-/** The rollback of one transaction on the shards where it may hold locks. */
+/** One transaction's requests that release locks, which the response to its client awaits. */
 final class LockRelease {
   /** Above the longest round trip between sites. A silent primary loses the locks by itself. */
   private static final long TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
@@ -23,10 +22,10 @@ final class LockRelease {
     this.loop = loop;
   }
 
-  void sendRollback(NodeLink link, TransactionId id) {
+  void sendRequest(NodeLink link, Request request) {
     awaitedCount++;
     link.call(
-        new Request.Rollback(id),
+        request,
         _ -> {
           if (--awaitedCount == 0) {
             runAction();

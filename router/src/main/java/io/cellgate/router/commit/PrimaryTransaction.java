@@ -273,7 +273,7 @@ public final class PrimaryTransaction implements Transaction {
     client.getOpenTransactions().remove(this);
     for (Participant participant : participants.values()) {
       if (participant.link != null && (participant.hasLocks || running != null)) {
-        lockRelease.sendRollback(participant.link, id);
+        lockRelease.sendRequest(participant.link, new Request.Rollback(id));
       } else {
         participant.send(new Request.Rollback(id));
       }
@@ -349,9 +349,9 @@ public final class PrimaryTransaction implements Transaction {
 
   void unlockStatementRanges() {
     for (Participant participant : participants.values()) {
-      if (participant.hasStatementRanges) {
+      if (active && participant.hasStatementRanges && participant.link != null) {
         participant.hasStatementRanges = false;
-        participant.send(new Request.UnlockRanges(id));
+        lockRelease.sendRequest(participant.link, new Request.UnlockRanges(id));
       }
     }
   }

@@ -314,12 +314,12 @@ public final class TransactionState {
 
   /** Delays {@code response} until other connections can take the locks that it reports free. */
   void whenLocksReleased(Runnable response) {
-    Transaction closed = closedTransaction;
+    Transaction releasing = closedTransaction == null ? transaction : closedTransaction;
     closedTransaction = null;
-    if (closed == null) {
+    if (releasing == null) {
       response.run();
     } else {
-      closed.whenLocksReleased(response);
+      releasing.whenLocksReleased(response);
     }
   }
 

@@ -27,6 +27,7 @@ public sealed interface Reply extends Message {
               reader.readList(KeyChange::readFrom));
       case Reached.TAG -> new Reached(reader.readVarLong());
       case LastPosition.TAG -> new LastPosition(reader.readLong());
+      case Released.TAG -> new Released();
       case TooOld.TAG -> new TooOld(reader.readLong());
       case Failed.TAG -> new Failed(DatabaseException.readFrom(reader));
       case Executed.TAG -> Executed.readFields(reader);
@@ -199,6 +200,16 @@ public sealed interface Reply extends Message {
     public void writeTo(ByteWriter writer) {
       writer.writeByte(TAG).writeBoolean(primary).writeBoolean(readable);
       writer.writeList(cuts, RetainedSnapshotStatus::writeTo);
+    }
+  }
+
+  /** The locks that the request gave up are free. */
+  record Released() implements Reply {
+    static final int TAG = 71;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TAG);
     }
   }
 
