@@ -54,7 +54,7 @@ One run each on 256 shards, at only 12,000 reads/s on 8 cores, before the per-re
 | `replica-lag` | | 0, and the other shards' p99 did not rise |
 | `shard-update` | | 0, but the other shards' p99 rose from 25 to 52 ms |
 
-## Open
+## The one failed seed
 
 Seed 79645 of 100,000 fails the liveness check. A SERIALIZABLE statement waits its full 50 s for a shared lock, while transactions on a few hot rows
-commit or deadlock slowly around it. It gets its answer, but the queue has not drained after 30 s. Why the queue is that slow is not known.
+commit or deadlock slowly around it. It gets its answer, but the queue has not drained after 30 s. Deadlock detection set its pace; see `bugs/C1-lock-queue-does-not-drain.md`.

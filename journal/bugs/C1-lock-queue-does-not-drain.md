@@ -15,6 +15,7 @@ next probe was up to 150 ms away, and crossed a router for every edge, even with
 Each new wait or grant probes at once, and the probe records the youngest transaction on its path. Edges within a shard need no message. Repeated probes remain for edges that appear
 without such an event, at delays that double from 50 to 800 ms.
 
+With the fixes of the lock table applied to 8202c94, seed 79645 has as many faults and passes: no lock timeout instead of 41, and 452,000 events instead of 1,643,000.
 The scenario queues 300 transactions on eight rows, in both layouts:
 
 | | Drained after | Commits |
