@@ -249,8 +249,11 @@ final class Session implements CommandHandler {
 
   /** Returns whether the session holds a transaction or statement for a host that is gone. */
   boolean isAbandoned() {
+    // Locks block others, so their holder's host is not given the time to answer a late probe.
     return (transaction.isOpen() || dispatcher.isRunningWithoutCommit())
-        && PeerLiveness.isUnresponsive(connection.getChannel());
+        && (PeerLiveness.isUnresponsive(connection.getChannel())
+            || (transaction.readsPrimaries()
+                && PeerLiveness.isStalled(connection.getChannel(), PeerLiveness.TIMEOUT)));
   }
 
   Principal getPrincipal() {
