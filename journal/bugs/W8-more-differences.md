@@ -21,6 +21,6 @@ The others of the first two ranges are defects of MySQL (`MySqlDefectIT`), or de
 | `unsigned_column <= ?` with the text `-01:02:03` | False. MySQL wraps -1 around, and gives true |
 | `GROUP BY` a constant that overflows, with no rows | Error 1690. MySQL does not evaluate it |
 | `MIN` of an `ENUM` | Depends on an index that only cellgate's table has in the test |
-| `k BETWEEN 'a' AND 'a '` | 11 rows. MySQL gives 4, probably because it takes the bounds for equal by the connection's collation |
+| `k BETWEEN 'a' AND 'a '` | A defect of MySQL: with a padding connection collation, its filter finds 1 of 3 rows for which it selects the condition as true |
 
 No finite run can end this suspicion. Mixed types are still generated only one operation deep.
