@@ -17,5 +17,8 @@ follower can neither refuse nor delay one: the RESOLVE that frees it is later in
   covers it.
 - Those RESOLVEs are recent, so the 7 s of history would hold all the values again. Above three times its budget, history of any age is evicted.
 
+On real processes with 512 MiB, nodes of 8202c94 exited ten times over one UPDATE and a restart. On the same directories the fixed nodes served 4 s after their start, with no exit
+and nothing in doubt. That transaction aborted; the commit of such PREPAREs is covered by the simulator.
+
 **Cost.** With the default heap, a cross-shard transaction can write 64 MiB on the primaries of one node, where it could write 256 MiB. Reads can be refused for a
 moment while recent history is evicted. The keys of a PREPARE always stay in memory. No stored format changes.
