@@ -24,3 +24,5 @@ It also waits for locked rows that do not match: see [F24](F24-paged-update-wait
 ## A bug of the fix
 
 A model tester found that the ranges outlasted the response by one link delay, as in N31. The response now waits for their release (`StatementCutIT.responseOfAStatementOfSeveralPagesFollowsTheReleaseOfItsRanges`).
+
+By reading, the same tester found that a batch which already locked ranges, from its fourth attempt on, did not keep them if only then it got a continuation. It now does; no test reaches that case.

@@ -27,3 +27,6 @@ it refuses reads of a shard whose primary it cannot reach.
 
 With `-Dcellgate.raiseWhenClosed`, a read waited without end if no majority reported: that wait had relied on every stall becoming a failover. Simulator seed 1488 showed it. The wait now
 has the read's timeout (`RouterWritesScenarioTest.readThatWaitsForClosedPositionsEndsWhenNoReplicaReports`).
+
+A model tester of the fix found a remaining miss: with the primary's tracker down, a pause of 300 ms counted as a failover, since the primary had long looked silent. If it has sent entries since its
+last report, the stall itself must now last 500 ms (`guaranteeHoldsThroughAShortPauseOfAPrimaryWhoseTrackerIsDown`). Requiring that of every silent primary failed `ResilienceScenarioTest`.

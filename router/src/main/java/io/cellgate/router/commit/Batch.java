@@ -283,7 +283,8 @@ final class Batch {
       succeed(true);
       return;
     }
-    if (hasContinuation && !repeatableWorks.isEmpty() && snapshot.tryMarkPaged()) {
+    boolean needsRanges = !repeatableWorks.isEmpty() || attemptCount >= FIRST_ATTEMPT_WITH_RANGES;
+    if (hasContinuation && needsRanges && snapshot.tryMarkPaged() && !repeatableWorks.isEmpty()) {
       // Later pages can move the cut, past changes to the rows that this one has not locked.
       send(List.copyOf(repeatableWorks.keySet()));
       return;

@@ -30,6 +30,10 @@ final class ShardHealth {
    */
   private static final long FAILOVER_STALL_NANOS = MILLISECONDS.toNanos(200);
 
+  /** The silence of an unresponsive primary, and the idle interval that can precede it. */
+  private static final long SILENT_PRIMARY_STALL_NANOS =
+      UNRESPONSIVE_AFTER_NANOS + MILLISECONDS.toNanos(100);
+
   private static final class ReplicaState {
     final boolean local;
     ReplicaReport report = ReplicaReport.DOWN;
@@ -39,7 +43,9 @@ final class ShardHealth {
     /** Whether this router's own connection to the replica is the one that failed. */
     boolean isDownForThisRouter;
 
-    long firstDownNanoTime;
+    /** The time of its last report, or of the first DOWN after that. */
+    long lastContactNanoTime;
+
     long reportNanoTime;
     long lastCurrentNanoTime;
     long primaryGraceEndNanoTime;
@@ -80,7 +86,7 @@ final class ShardHealth {
       return;
     }
     if (!replica.reportedDown) {
-      replica.firstDownNanoTime = nanoTime;
+      replica.lastContactNanoTime = nanoTime;
       replica.isDownForThisRouter = false;
     }
     replica.report = report;
@@ -127,6 +133,13 @@ final class ShardHealth {
     for (ReplicaState replica : replicas) {
       if (now - replica.reportNanoTime < UNRESPONSIVE_AFTER_NANOS) {
         if (replica.isReportedPrimary) {
+          return false;
+        }
+        // Without its tracker, only the stall tells for how long a named primary has been silent.
+        int namedIndex = replica.report.primaryIndex();
+        if (namedIndex >= 0
+            && hasOutlivedItsReports(replicas.get(namedIndex))
+            && lastReportNanoTime - lastAdvanceNanoTime < SILENT_PRIMARY_STALL_NANOS) {
           return false;
         }
         witnessCount++;
@@ -198,11 +211,14 @@ final class ShardHealth {
     return -1;
   }
 
+  /** Returns whether the followers still received from {@code primary} after its reports ended. */
+  private boolean hasOutlivedItsReports(ReplicaState primary) {
+    return lastAdvanceNanoTime - primary.lastContactNanoTime > FAILOVER_STALL_NANOS;
+  }
+
   private boolean isDown(ReplicaState replica, long now) {
     // If the followers still receive from it, only the link of another router has failed.
-    if (!replica.isDownForThisRouter
-        && !isStalled
-        && lastAdvanceNanoTime - replica.firstDownNanoTime > FAILOVER_STALL_NANOS) {
+    if (!replica.isDownForThisRouter && !isStalled && hasOutlivedItsReports(replica)) {
       return false;
     }
     // The tracker repeats DOWN at each reconnection, so an old one only means that it is gone too.

@@ -1,5 +1,6 @@
 package io.cellgate.simulation.scenario;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -143,6 +144,18 @@ final class RouterWritesScenarioTest extends Scenario {
     run("c", planWrite(X));
 
     assertThat(countSeenWrites(run("c", planRead(Mode.CUT, X)))).containsExactly(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 30, 60, 90})
+  void guaranteeHoldsThroughAShortPauseOfAPrimaryWhoseTrackerIsDown(int phaseMillis) {
+    getRouter("b").crash();
+    runForMillis(1000 + phaseMillis);
+    scheduler.schedule(MILLISECONDS.toNanos(300), getNode(1, 0).pause()::cancel);
+    for (int round = 0; round < 60; round++) {
+      runForMillis(10);
+      assertThat(getMonitor("a").getFailoverLimit()).isEqualTo(Long.MAX_VALUE);
+    }
   }
 
   @Test
