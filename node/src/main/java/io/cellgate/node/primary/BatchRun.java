@@ -130,9 +130,7 @@ final class BatchRun {
             awaitLock(
                 new LockRequest(
                     onLock.getKey(), onLock.getMode(), onLock.isInsert(), onLock.isGapCheck()));
-        case Suspension.OnMemory _ ->
-            scheduleRetry(
-                ClusterError.OVERLOADED, "is receiving more writes than its memory holds");
+        case Suspension.OnMemory onMemory -> awaitMemory(onMemory);
       }
     }
   }
@@ -393,9 +391,26 @@ final class BatchRun {
     }
   }
 
+  private void awaitMemory(Suspension.OnMemory suspension) {
+    scheduleRetry(
+        ClusterError.OVERLOADED,
+        "is receiving more writes than its memory holds",
+        () -> {
+          if (suspension.isStillFull()) {
+            awaitMemory(suspension);
+          } else {
+            runBatch();
+          }
+        });
+  }
+
   private void scheduleRetry(ClusterError timeoutError, String cause) {
+    scheduleRetry(timeoutError, cause, this::runBatch);
+  }
+
+  private void scheduleRetry(ClusterError timeoutError, String cause, Runnable retry) {
     if (getRemainingNanos() > 0) {
-      timer = context.loop().schedule(POLL_INTERVAL_NANOS, this::runBatch);
+      timer = context.loop().schedule(POLL_INTERVAL_NANOS, retry);
     } else {
       term.abort(transaction, createRefusal(timeoutError, cause));
     }

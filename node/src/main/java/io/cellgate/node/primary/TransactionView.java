@@ -33,6 +33,9 @@ final class TransactionView implements ShardView {
   /** A transaction larger than this waits for memory before small ones do. */
   private static final long BULK_BYTES = 32 << 10;
 
+  /** Bulk writes wait above this, since the shard's freshness and other writes queue behind it. */
+  private static final long MAX_UNAPPLIED_BYTES = 24 << 20;
+
   private final NodeContext context;
   private final CommitParticipant commits;
   private final OpenTransaction transaction;
@@ -190,14 +193,23 @@ final class TransactionView implements ShardView {
 
   private void addWrite(Write write) {
     writes.add(write);
-    long usedBytes = versions.getMemoryBytes() + commits.getUnappliedBytes();
-    if (usedBytes
-        > context
-            .historyMemory()
-            .getLimitBytes(writes.getTransactionBytes() > BULK_BYTES ? 1 : 2)) {
-      throw new Suspension.OnMemory();
+    boolean isBulk = writes.getTransactionBytes() > BULK_BYTES;
+    if (isFull(context, commits, isBulk)) {
+      throw createSuspension(context, commits, isBulk);
     }
     current.lockKey(new LockRequest(write.key(), LockMode.EXCLUSIVE, write.value() != null));
+  }
+
+  private static boolean isFull(NodeContext context, CommitParticipant commits, boolean isBulk) {
+    long unappliedBytes = commits.getUnappliedBytes();
+    return (isBulk && unappliedBytes > MAX_UNAPPLIED_BYTES)
+        || context.state().getVersions().getMemoryBytes() + unappliedBytes
+            > context.historyMemory().getLimitBytes(isBulk ? 1 : 2);
+  }
+
+  /** Static, so that a waiting batch does not keep this view's discarded writes. */
+  private static Suspension createSuspension(NodeContext context, CommitParticipant commits, boolean isBulk) {
+    return new Suspension.OnMemory(() -> isFull(context, commits, isBulk));
   }
 
   private byte @Nullable [] readAtSnapshot(byte[] key, long uncertaintyLimit) {

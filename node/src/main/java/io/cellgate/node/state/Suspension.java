@@ -1,5 +1,6 @@
 package io.cellgate.node.state;
 
+import java.util.function.BooleanSupplier;
 import io.cellgate.core.shard.LockMode;
 
 /** Unwinds a program that must wait. The node runs it again from the start, holding no thread. */
@@ -53,6 +54,17 @@ public abstract sealed class Suspension extends RuntimeException {
     }
   }
 
-  /** More writes would exceed the memory for recent versions. */
-  public static final class OnMemory extends Suspension {}
+  /** More writes would exceed the memory for recent versions, or the log's unapplied bytes. */
+  public static final class OnMemory extends Suspension {
+    private final transient BooleanSupplier isFull;
+
+    public OnMemory(BooleanSupplier isFull) {
+      this.isFull = isFull;
+    }
+
+    /** Returns whether the program would suspend again, which can be costly to find out. */
+    public boolean isStillFull() {
+      return isFull.getAsBoolean();
+    }
+  }
 }

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * those of {@link ListProgram}, so the history's invariants do not see them.
  */
 public final class CounterProgram implements ShardProgram {
+  public static final int LARGE_VALUE_BYTES = 1 << 20;
+
   private static final byte[] ENCODED_PROGRAM = {2};
   private static final byte KEY_PREFIX = 100;
   private static final KeyRange ALL_COUNTERS = KeyRange.ofPrefix(new byte[] {KEY_PREFIX});
@@ -29,7 +31,10 @@ public final class CounterProgram implements ShardProgram {
     SUM_FOR_UPDATE,
     GET_FOR_SHARE,
     INCREMENT,
-    SUM_SEMI_CONSISTENT;
+    SUM_SEMI_CONSISTENT,
+
+    /** Stores {@link #LARGE_VALUE_BYTES} under a key that no sum reads. */
+    PUT_LARGE;
 
     /** The sums ignore {@code counter}. */
     public ShardRequest createRequest(int shard, int counter) {
@@ -65,6 +70,10 @@ public final class CounterProgram implements ShardProgram {
           case GET_FOR_SHARE ->
               lockCounter(
                   view, key, view.getLockingReader().get(key, Locking.SHARED), Locking.SHARED);
+          case PUT_LARGE -> {
+            view.put(new ByteWriter().writeByte(KEY_PREFIX + 1).writeRaw(key).toByteArray(), new byte[LARGE_VALUE_BYTES]);
+            yield 0;
+          }
           case INCREMENT -> {
             int value = lockCounter(view, key, view.getForUpdate(key), null);
             view.put(key, new ByteWriter().writeInt(value + 1).toByteArray());

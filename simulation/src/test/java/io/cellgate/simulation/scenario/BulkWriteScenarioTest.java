@@ -1,0 +1,55 @@
+package io.cellgate.simulation.scenario;
+
+import static io.cellgate.core.shard.IsolationLevel.READ_COMMITTED;
+import static io.cellgate.simulation.workload.CounterProgram.Action.INCREMENT;
+import static io.cellgate.simulation.workload.CounterProgram.Action.PUT_LARGE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellgate.simulation.cluster.ClusterConfig;
+import io.cellgate.node.NodeLimits;
+import io.cellgate.simulation.workload.CounterProgram;
+import org.junit.jupiter.api.Test;
+
+/** A primary admits bulk writes only as fast as it replicates them. */
+@OneReplicaPerNode
+final class BulkWriteScenarioTest extends Scenario {
+  private static final int BACKLOG_BYTES = 25 << 20;
+
+  BulkWriteScenarioTest() {
+    super(createConfig());
+  }
+
+  private static ClusterConfig createConfig() {
+    ClusterConfig config = ClusterConfig.createDefault(2);
+    return config.withLimits(config.replication(), NodeLimits.createDefault(4L << 30));
+  }
+
+  @Test
+  void bulkWriteWaitsForUnappliedEntriesAndSmallWriteDoesNot() {
+    ScriptedTransaction backlog = begin();
+    for (int key = 0; key < BACKLOG_BYTES / CounterProgram.LARGE_VALUE_BYTES; key++) {
+      assertThat(backlog.run(PUT_LARGE, key, 0)).isEqualTo("0");
+    }
+    backlog.startCommit();
+    runForMillis(5);
+
+    ScriptedTransaction small = begin();
+    assertThat(small.run(INCREMENT, 0, 0)).isEqualTo("0");
+    assertThat(getHistoryBytes()).isLessThan(BACKLOG_BYTES);
+    ScriptedTransaction bulk = begin();
+    assertThat(bulk.run(PUT_LARGE, 100, 0)).isEqualTo("0");
+    assertThat(getHistoryBytes()).isGreaterThan(BACKLOG_BYTES);
+
+    assertThat(backlog.await()).isEqualTo(ScriptedTransaction.COMMITTED);
+    assertThat(small.commit()).isEqualTo(ScriptedTransaction.COMMITTED);
+    assertThat(bulk.commit()).isEqualTo(ScriptedTransaction.COMMITTED);
+  }
+
+  private long getHistoryBytes() {
+    return getReplica(0, 0).findStatus().historyBytes();
+  }
+
+  private ScriptedTransaction begin() {
+    return new ScriptedTransaction(simulation, getRouter("a").findGateway(), READ_COMMITTED);
+  }
+}
