@@ -208,7 +208,8 @@ final class TransactionView implements ShardView {
   }
 
   /** Static, so that a waiting batch does not keep this view's discarded writes. */
-  private static Suspension createSuspension(NodeContext context, CommitParticipant commits, boolean isBulk) {
+  private static Suspension createSuspension(
+      NodeContext context, CommitParticipant commits, boolean isBulk) {
     return new Suspension.OnMemory(() -> isFull(context, commits, isBulk));
   }
 

@@ -1,7 +1,7 @@
 package io.cellgate.node.state;
 
-import java.util.function.BooleanSupplier;
 import io.cellgate.core.shard.LockMode;
+import java.util.function.BooleanSupplier;
 
 /** Unwinds a program that must wait. The node runs it again from the start, holding no thread. */
 @SuppressWarnings("serial") // Never serialized.

@@ -71,7 +71,9 @@ public final class CounterProgram implements ShardProgram {
               lockCounter(
                   view, key, view.getLockingReader().get(key, Locking.SHARED), Locking.SHARED);
           case PUT_LARGE -> {
-            view.put(new ByteWriter().writeByte(KEY_PREFIX + 1).writeRaw(key).toByteArray(), new byte[LARGE_VALUE_BYTES]);
+            view.put(
+                new ByteWriter().writeByte(KEY_PREFIX + 1).writeRaw(key).toByteArray(),
+                new byte[LARGE_VALUE_BYTES]);
             yield 0;
           }
           case INCREMENT -> {

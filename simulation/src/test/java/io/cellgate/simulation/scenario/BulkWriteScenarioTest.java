@@ -5,8 +5,8 @@ import static io.cellgate.simulation.workload.CounterProgram.Action.INCREMENT;
 import static io.cellgate.simulation.workload.CounterProgram.Action.PUT_LARGE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cellgate.simulation.cluster.ClusterConfig;
 import io.cellgate.node.NodeLimits;
+import io.cellgate.simulation.cluster.ClusterConfig;
 import io.cellgate.simulation.workload.CounterProgram;
 import org.junit.jupiter.api.Test;
 
