@@ -395,7 +395,7 @@ public final class Replica {
       }
       Request decoded;
       try {
-        decoded = decodeMessage(message, Request::readFrom);
+        decoded = decodeMessage(message, reader -> Request.readFrom(reader).checkIndexes(topology));
       } catch (MalformedMessageException e) {
         releaseMemory.run();
         throw e;

@@ -1,6 +1,5 @@
 package io.cellgate.transport;
 
-import io.cellgate.core.codec.ByteReader;
 import java.util.function.Function;
 
 /**
@@ -15,7 +14,7 @@ public final class MalformedMessageException extends RuntimeException {
   }
 
   /** Returns what {@code decoder}, which must have no side effect, reads from {@code message}. */
-  public static <T> T decodeMessage(ByteReader message, Function<ByteReader, T> decoder) {
+  public static <M, T> T decodeMessage(M message, Function<M, T> decoder) {
     try {
       return decoder.apply(message);
     } catch (RuntimeException e) {

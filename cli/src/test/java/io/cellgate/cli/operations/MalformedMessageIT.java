@@ -1,5 +1,12 @@
 package io.cellgate.cli.operations;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.cellgate.transport.protocol.ReplicaReport;
+import io.cellgate.transport.protocol.NodeLink;
+import io.cellgate.transport.protocol.TransactionId;
+import io.cellgate.transport.protocol.Request;
+import io.cellgate.core.codec.ByteWriter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -78,14 +85,41 @@ class MalformedMessageIT {
   }
 
   @Test
+  void nodeClosesTheConnectionOfARequestThatNamesAnUnknownShard() throws Exception {
+    NettyNetwork network =
+        new NettyNetwork(loop, config.createCredentials(Credentials.OPERATOR_ID));
+    Request prepare =
+        new Request.ExecuteAndPrepare(new TransactionId(1, 1), 1, List.of(0, 99), List.of());
+    ByteWriter frame = new ByteWriter();
+    new NodeLink.Frame(1, 0, prepare).writeTo(frame);
+    sendUntilClosed(openEndpoint(network), REPLICA_ID, Service.SHARD, frame.toByteArray());
+
+    Waiting.waitUntil("the node logs the cause", () -> readLog(nodeId).contains(DECODING_ERROR));
+    assertThat(cluster.getLauncher().findPids(config.getProcessIds())).isEqualTo(pids);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"99, 0", "0, 5"})
+  void routerClosesTheConnectionOfAReportWithAnUnknownReplica(int topologyIndex, int primaryIndex)
+      throws Exception {
+    ByteWriter report = new ByteWriter().writeVarInt(topologyIndex);
+    new ReplicaReport(true, 1000, primaryIndex, 1, 1, 1, 0).writeTo(report);
+    assertRouterRefusesReport(report.toByteArray());
+  }
+
+  @Test
   void routerClosesTheConnectionOfAMalformedReport() throws Exception {
+    assertRouterRefusesReport(MALFORMED);
+  }
+
+  private void assertRouterRefusesReport(byte[] report) throws Exception {
     cluster.kill(nodeId);
     NettyNetwork network = new NettyNetwork(loop, config.createCredentials(nodeId));
     loop.execute(() ->
         network.listen(
             Service.TRACKING,
             connection -> {
-              connection.send(writer -> writer.writeLong(Long.MAX_VALUE).writeRaw(MALFORMED));
+              connection.send(writer -> writer.writeLong(Long.MAX_VALUE).writeRaw(report));
               return createHandler(() -> {});
             }));
     ProcessConfig node = config.getProcess(nodeId);

@@ -46,6 +46,11 @@ public interface Cluster {
    */
   boolean isRecovering();
 
+  /** Returns whether no replica of any shard has been readable for longer than a failover takes. */
+  default boolean isCutOff() {
+    return false;
+  }
+
   /**
    * Runs {@code listener} on this loop after each forced recovery of a shard, which may have
    * discarded anything that was read or written before. It can also run when the router starts.

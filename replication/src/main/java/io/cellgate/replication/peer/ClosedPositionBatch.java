@@ -1,5 +1,6 @@
 package io.cellgate.replication.peer;
 
+import java.util.Objects;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.replication.ClosedPosition;
@@ -15,9 +16,9 @@ public record ClosedPositionBatch(List<Item> items) implements Message {
       writer.writeVarLong(closed.index()).writeLong(closed.position());
     }
 
-    private static Item readFrom(ByteReader reader) {
+    private static Item readFrom(ByteReader reader, int shardCount) {
       return new Item(
-          reader.readVarInt(),
+          Objects.checkIndex(reader.readVarInt(), shardCount),
           reader.readVarLong(),
           new ClosedPosition(reader.readVarLong(), reader.readLong()));
     }
@@ -28,7 +29,7 @@ public record ClosedPositionBatch(List<Item> items) implements Message {
     writer.writeList(items, Item::writeTo);
   }
 
-  static ClosedPositionBatch readFrom(ByteReader reader) {
-    return new ClosedPositionBatch(reader.readList(Item::readFrom));
+  static ClosedPositionBatch readFrom(ByteReader reader, int shardCount) {
+    return new ClosedPositionBatch(reader.readList(input -> Item.readFrom(input, shardCount)));
   }
 }

@@ -1,5 +1,6 @@
 package io.cellgate.replication.peer;
 
+import io.cellgate.core.codec.ByteReader;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -60,6 +61,10 @@ public final class ClosedPositionExchange {
             && append.entries().getLast().payload().length > 0)) {
       activeUntil = now + ACTIVE_NANOS;
     }
+  }
+
+  ClosedPositionBatch readBatch(ByteReader reader) {
+    return ClosedPositionBatch.readFrom(reader, membersByShard.length);
   }
 
   void receiveBatch(ClosedPositionBatch batch) {

@@ -194,7 +194,7 @@ public final class PeerLinks {
           case CLOSED_POSITIONS ->
               environment
                   .closedPositions()
-                  .receiveBatch(readBody(message, ClosedPositionBatch::readFrom, position));
+                  .receiveBatch(readBody(message, environment.closedPositions()::readBatch, position));
         }
       }
     }

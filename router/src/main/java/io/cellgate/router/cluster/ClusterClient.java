@@ -1,5 +1,6 @@
 package io.cellgate.router.cluster;
 
+import io.cellgate.transport.MalformedMessageException;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cellgate.core.error.ClusterError;
@@ -165,6 +166,11 @@ public final class ClusterClient implements Cluster {
   }
 
   @Override
+  public boolean isCutOff() {
+    return monitor.isCutOff();
+  }
+
+  @Override
   public void addDataLossListener(Runnable listener) {
     monitor.addDataLossListener(() -> loop.execute(listener));
   }
@@ -250,6 +256,7 @@ public final class ClusterClient implements Cluster {
     if (request instanceof Request.DeadlockProbe probe) {
       transactions.onProbe(probe);
     } else if (request instanceof Request.InDoubt inDoubt) {
+      MalformedMessageException.decodeMessage(inDoubt, message -> message.checkIndexes(monitor.getTopology()));
       new OutcomeLookup(this, inDoubt).start();
     }
   }

@@ -31,6 +31,10 @@ public final class ClusterMonitor {
 
   private static final long MIN_PAUSE_NANOS = MILLISECONDS.toNanos(1000);
 
+
+  /** Replicas also stay readable for 5 s without a primary, so a failover has 10 s. */
+  private static final long CUT_OFF_DELAY_NANOS = MILLISECONDS.toNanos(5000);
+
   private static final int UPDATES_PER_BROADCAST = 25;
 
   /** Runs on the monitor's loop when a silent primary has a successor. */
@@ -59,6 +63,8 @@ public final class ClusterMonitor {
   private long updateCount;
   private long lastUpdateNanoTime;
   private long firstReportNanoTime;
+  private long lastReadableNanoTime;
+  private volatile boolean isCutOff;
   private volatile List<ShardRoute> routes;
   private volatile long siteCut;
   private volatile long lowestClosedPosition;
@@ -99,6 +105,7 @@ public final class ClusterMonitor {
             .mapToInt(node -> topology.getReplicas(node.shard()).indexOf(node))
             .toArray();
     this.routes = computeRoutes();
+    this.lastReadableNanoTime = loop.nanoTime();
     this.recentWrites = new RecentWrites(shards.size());
     this.recoveryDetector = new RecoveryDetector(topology, spec.site(), loop.nanoTime());
     this.tracker =
@@ -121,7 +128,7 @@ public final class ClusterMonitor {
                   network,
                   batch ->
                       SiteTracker.readBatch(
-                          batch, clock, (index, report) -> recordReport(index, report, true)),
+                          batch, topology, clock, (index, report) -> recordReport(index, report, true)),
                   () -> {});
         }
       }
@@ -212,6 +219,11 @@ public final class ClusterMonitor {
     return isRecovering;
   }
 
+  /** See {@link io.cellgate.core.shard.Cluster#isCutOff}. */
+  public boolean isCutOff() {
+    return isCutOff;
+  }
+
   public ShardRoute getRoute(int shard) {
     return routes.get(shard);
   }
@@ -246,6 +258,7 @@ public final class ClusterMonitor {
 
   private void updateRoutes() {
     loop.schedule(UPDATE_INTERVAL_NANOS, this::updateRoutes);
+    updateIsCutOff();
     updateHasAllReports();
     List<ShardRoute> previousRoutes = routes;
     routes = computeRoutes();
@@ -273,6 +286,19 @@ public final class ClusterMonitor {
     }
     lastUpdateNanoTime = now;
     hasAllReports = now - firstReportNanoTime >= FIRST_REPORTS_NANOS;
+  }
+
+  /** A pause of this process says nothing about the replicas, so the delay starts again. */
+  private void updateIsCutOff() {
+    long now = loop.nanoTime();
+    boolean hasReadableReplica =
+        routes.stream()
+            .flatMap(route -> route.replicas().stream())
+            .anyMatch(replica -> !replica.equals(ShardRoute.Replica.UNUSABLE));
+    if (hasReadableReplica || now - lastUpdateNanoTime > MIN_PAUSE_NANOS) {
+      lastReadableNanoTime = now;
+    }
+    isCutOff = now - lastReadableNanoTime >= CUT_OFF_DELAY_NANOS;
   }
 
   private void updateWriteLimits() {
@@ -331,6 +357,9 @@ public final class ClusterMonitor {
           health.getResolvedPosition() >= lowestAllowed
               ? health.getResolvedPosition()
               : health.getClosedPosition();
+      if (position > 0 && position < lowestAllowed) {
+        delayLog.recordExclusion(shard, leadingPosition - position);
+      }
       if (position >= lowestAllowed && position < cut) {
         cut = position;
         slowestShard = shard;

@@ -18,6 +18,16 @@ final class CutDelayLog {
   private int slowestShard;
   private long maxDelayNanos;
   private long inDoubtNanosAtMax;
+  private int excludedShard;
+  private long maxExcludedLagNanos;
+
+  /** Records that the site cut no longer waits for {@code shard}, which is too far behind. */
+  void recordExclusion(int shard, long lagNanos) {
+    if (lagNanos > maxExcludedLagNanos) {
+      excludedShard = shard;
+      maxExcludedLagNanos = lagNanos;
+    }
+  }
 
   /**
    * Records that {@code shard} keeps the site cut {@code delayNanos} below the leading shard.
@@ -31,6 +41,12 @@ final class CutDelayLog {
       inDoubtNanosAtMax = inDoubtNanos;
     }
     if (++sampleCount == SAMPLES_PER_PERIOD) {
+      if (maxExcludedLagNanos > 0) {
+        LOGGER.info(
+            "Shard {} is {} ms behind the leading shard, so the site cut does not wait for it",
+            excludedShard,
+            NANOSECONDS.toMillis(maxExcludedLagNanos));
+      }
       if (maxDelayNanos >= MIN_LOGGED_DELAY_NANOS) {
         LOGGER.info(
             "Shard {} delayed the site cut by {} ms, {} ms of it for an undecided transaction",
@@ -40,6 +56,7 @@ final class CutDelayLog {
       }
       sampleCount = 0;
       maxDelayNanos = 0;
+      maxExcludedLagNanos = 0;
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.cellgate.router.routing;
 
+import java.util.Objects;
 import static io.cellgate.transport.MalformedMessageException.decodeMessage;
 
 import io.cellgate.core.codec.ByteReader;
@@ -60,22 +61,32 @@ final class SiteTracker {
                     nodeId,
                     loop,
                     network,
-                    message -> readBatch(message, clock, relay),
+                    message -> readBatch(message, topology, clock, relay),
                     () -> indexes.forEach(index -> relay.onReport(index, ReplicaReport.DOWN)))));
     network.listen(Service.TRACKING, this::acceptSubscriber);
   }
 
-  private record IndexedReport(int index, ReplicaReport report) {}
+  private record IndexedReport(int index, ReplicaReport report) {
+    static IndexedReport readFrom(ByteReader reader, Topology topology) {
+      int index = reader.readVarInt();
+      int shard = topology.getReplicas().get(index).shard();
+      ReplicaReport report = ReplicaReport.readFrom(reader);
+      if (report.primaryIndex() != -1) {
+        Objects.checkIndex(report.primaryIndex(), topology.getReplicas(shard).size());
+      }
+      return new IndexedReport(index, report);
+    }
+  }
 
   /** Decodes a batch that a node or {@link #publish} sent. */
-  static void readBatch(ByteReader batch, PositionClock clock, ReportListener listener) {
+  static void readBatch(ByteReader batch, Topology topology, PositionClock clock, ReportListener listener) {
     long position = decodeMessage(batch, ByteReader::readLong);
     List<IndexedReport> reports = new ArrayList<>();
     while (batch.getRemaining() > 0) {
       reports.add(
           decodeMessage(
               batch,
-              reader -> new IndexedReport(reader.readVarInt(), ReplicaReport.readFrom(reader))));
+              reader -> IndexedReport.readFrom(reader, topology)));
     }
     clock.observe(position);
     reports.forEach(entry -> listener.onReport(entry.index(), entry.report()));

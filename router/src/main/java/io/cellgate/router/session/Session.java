@@ -1,5 +1,6 @@
 package io.cellgate.router.session;
 
+import io.cellgate.mysql.ProtocolError;
 import io.cellgate.core.auth.PasswordHash;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.BudgetReservation;
@@ -88,6 +89,13 @@ final class Session implements CommandHandler {
           callback.onSuccess(account != null);
         };
     Account cached = findMatch.apply(state.getCatalog());
+    if (state.loop.cluster.isCutOff() && (cached == null || cached.level() != AccessLevel.ADMIN)) {
+      server.counters.failedLogins.add(cached == null ? 1 : 0);
+      connection.closeWithError(
+          ProtocolError.SERVER_SHUTDOWN.toException(
+              "This router reaches no readable replica; connect to another router"));
+      return;
+    }
     // An account without rights may have been cached between its CREATE USER and its GRANT.
     if (user.equals(Account.ROOT_USER) || (cached != null && cached.level() != AccessLevel.NONE)) {
       responder.runGuarded(() -> respond.accept(cached));
@@ -254,6 +262,13 @@ final class Session implements CommandHandler {
         && (PeerLiveness.isUnresponsive(connection.getChannel())
             || (transaction.readsPrimaries()
                 && PeerLiveness.isStalled(connection.getChannel(), PeerLiveness.TIMEOUT)));
+  }
+
+  /** A router that is cut off keeps administrators, and snapshots that local replicas may hold. */
+  boolean isEvictable() {
+    return !getPrincipal().equals(Principal.NONE)
+        && !state.hasAccess(AccessLevel.ADMIN)
+        && !transaction.isLongSnapshot();
   }
 
   Principal getPrincipal() {

@@ -102,6 +102,7 @@ public final class SqlServer implements AutoCloseable {
     listener = channel;
     catalogRefresher.start();
     server.loops.forEach(loop -> loop.loop.execute(loop::checkClients));
+    server.loops.forEach(loop -> loop.loop.execute(loop::closeSessionsIfCutOff));
     server.loops.getFirst().loop.execute(this::countDescriptors);
     return (InetSocketAddress) channel.localAddress();
   }

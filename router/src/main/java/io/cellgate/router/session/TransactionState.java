@@ -186,6 +186,10 @@ public final class TransactionState {
             characteristics.getIsolation(state.getSettings()), refusesWrites);
   }
 
+  boolean isLongSnapshot() {
+    return kind == Kind.LONG_SNAPSHOT;
+  }
+
   /** {@code isReadOnly} is as in {@link #begin}, and matters only to a chained transaction. */
   void beginLongSnapshot(@Nullable Boolean isReadOnly, Callback<Long> callback) {
     acquirePermit(state.server.longSnapshotPermits);

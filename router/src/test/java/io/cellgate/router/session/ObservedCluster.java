@@ -43,6 +43,8 @@ final class ObservedCluster implements Cluster {
   /** While not null, it fails each read of the catalog or an id counter outside a long snapshot. */
   volatile ClusterError catalogFailure;
 
+  volatile boolean isCutOff;
+
   /** While true, such a read waits in {@link #delayedCatalogReads} instead. */
   volatile boolean delaysCatalogReads;
 
@@ -76,6 +78,11 @@ final class ObservedCluster implements Cluster {
     List<Kind> kinds = openings.stream().map(Opening::kind).toList();
     openings.clear();
     return kinds;
+  }
+
+  @Override
+  public boolean isCutOff() {
+    return isCutOff;
   }
 
   @Override

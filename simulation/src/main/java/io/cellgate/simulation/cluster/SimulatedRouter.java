@@ -37,6 +37,10 @@ public final class SimulatedRouter extends Member {
     return program != null && program.gateway().process().isAlive() ? program.gateway() : null;
   }
 
+  public boolean isCutOff() {
+    return program != null && program.monitor().isCutOff();
+  }
+
   public void setResolveDelay(long delayNanos) {
     if (program != null) {
       program.monitor().setResolveDelay(delayNanos);

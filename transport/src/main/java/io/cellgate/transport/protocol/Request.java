@@ -1,5 +1,7 @@
 package io.cellgate.transport.protocol;
 
+import io.cellgate.core.topology.Topology;
+import java.util.Objects;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.KeyRange;
@@ -65,6 +67,28 @@ public sealed interface Request extends Message {
       case DeadlockProbe.TAG -> DeadlockProbe.readFields(reader);
       default -> throw new IllegalArgumentException("unknown request tag " + tag);
     };
+  }
+
+  /** Returns the shards of the transaction that this request names, if it has such a list. */
+  default List<Integer> participants() {
+    return List.of();
+  }
+
+  /**
+   * Returns this request if {@code topology} has every shard and replica that it names. A logged
+   * PREPARE with another participant would stop each later primary of its shard.
+   *
+   * @throws IndexOutOfBoundsException if it has not
+   */
+  default Request checkIndexes(Topology topology) {
+    participants().forEach(shard -> Objects.checkIndex(shard, topology.getShardCount()));
+    if (this instanceof InDoubt inDoubt
+        && topology.getReplicas(inDoubt.shard()).stream()
+            .noneMatch(replica -> replica.id().equals(inDoubt.nodeId()))) {
+      throw new IndexOutOfBoundsException(
+          "shard " + inDoubt.shard() + " has no replica " + inDoubt.nodeId());
+    }
+    return this;
   }
 
   /**

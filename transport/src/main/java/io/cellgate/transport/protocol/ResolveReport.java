@@ -1,5 +1,6 @@
 package io.cellgate.transport.protocol;
 
+import java.util.Objects;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import java.util.LinkedHashSet;
@@ -20,8 +21,9 @@ public record ResolveReport(int shard, long position, Set<TransactionId> inDoubt
   }
 
   static ResolveReport readFrom(ByteReader reader) {
+    // A report of a shard that is too high is never looked up.
     return new ResolveReport(
-        reader.readVarInt(),
+        Objects.checkIndex(reader.readVarInt(), Integer.MAX_VALUE),
         reader.readLong(),
         new LinkedHashSet<>(reader.readList(TransactionId::readFrom)));
   }
