@@ -101,6 +101,9 @@ class HistoryConflictIT {
       cluster.kill(stoppedId);
       cluster.startStopped();
       assertThat(cluster.getStatus().getReplica(stoppedId).state()).isNull();
+      Waiting.waitUntil(
+          "the status names the conflict",
+          () -> cluster.getStatus().getReplica(stoppedId).problem().contains("its primary lacks"));
 
       // The runbook's steps that continue from the intact replicas.
       cluster.kill(getNodeIds(replicas));

@@ -127,7 +127,7 @@ public final class ClusterAdmin implements AutoCloseable {
                     + (target == null ? reply.error() : "it is drained"));
           }
           NodeStatus state = target.server().replicas().get(replica.id());
-          String problem = ServerStatus.describeProblem(state);
+          String problem = target.server().describeReplicaProblem(replica.id());
           if (state == null) {
             return List.of(problem);
           }

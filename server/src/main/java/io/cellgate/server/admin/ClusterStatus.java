@@ -77,7 +77,7 @@ public record ClusterStatus(
   /**
    * One replica.
    *
-   * @param lagMillis how far its closed position is behind the highest of its shard
+   * @param lagMillis how far its closed position is behind its clock, or the highest of its shard
    * @param state null unless it runs; the JSON output has it in the node's {@code process}
    */
   public record Replica(

@@ -11,9 +11,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param problem why the process cannot serve; empty if it can
  * @param replicas the running replicas of a node, by id
+ * @param stopReasons why replicas of a node stay stopped until an operator acts, by id
  */
 public record ServerStatus(
-    String problem, Map<String, NodeStatus> replicas, @Nullable Router router) {
+    String problem, Map<String, NodeStatus> replicas, Map<String, String> stopReasons, @Nullable Router router) {
+  /** Returns why the replica {@code id} cannot serve, or nothing. */
+  public String describeReplicaProblem(String id) {
+    return stopReasons.getOrDefault(id, describeProblem(replicas.get(id)));
+  }
+
   /** Returns why {@code replica}, which is null until it has started, cannot serve, or nothing. */
   public static String describeProblem(@Nullable NodeStatus replica) {
     if (replica == null) {

@@ -1,5 +1,6 @@
 package io.cellgate.server.admin;
 
+import io.cellgate.core.shard.Cluster;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.topology.ReplicaSpec;
@@ -89,15 +90,31 @@ public final class StatusAssembler {
         spec.nodeId(),
         spec.site(),
         spec.shard(),
-        state == null ? absentRole : ClusterStatus.Role.valueOf(state.role().name()),
+        state == null ? absentRole : getRole(state, highestPosition),
         process != null && process.draining(),
         state == null ? 0 : state.readsServed(),
         state == null || state.appliedIndex() == 0
             ? null
-            : TimeUnit.NANOSECONDS.toMillis(highestPosition - state.closedPosition()),
+            : TimeUnit.NANOSECONDS.toMillis(getLagNanos(state, highestPosition)),
         state == null ? 0 : state.inDoubt().size(),
-        process == null ? reply.error() : ServerStatus.describeProblem(state),
+        process == null ? reply.error() : process.server().describeReplicaProblem(spec.id()),
         state);
+  }
+
+  /** A verified replica votes, but it has not recovered until it has caught up with its shard. */
+  private static ClusterStatus.Role getRole(NodeStatus state, long highestPosition) {
+    boolean isCatchingUp =
+        state.role() == NodeStatus.Role.REPLICA
+            && !state.readable()
+            && highestPosition - state.closedPosition() > Cluster.MAX_STALENESS_NANOS;
+    return isCatchingUp
+        ? ClusterStatus.Role.RECOVERING
+        : ClusterStatus.Role.valueOf(state.role().name());
+  }
+
+  /** Its own clock shows the lag of a whole shard, and its peers that of a clock that is behind. */
+  private static long getLagNanos(NodeStatus state, long highestPosition) {
+    return Math.max(state.lagNanos(), highestPosition - state.closedPosition());
   }
 
   private ClusterStatus.Node assembleNode(

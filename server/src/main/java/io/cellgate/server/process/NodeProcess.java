@@ -180,12 +180,13 @@ public final class NodeProcess {
     openReplication = replication;
     ReplicaStarter starter =
         new ReplicaStarter(loop, node, replication, engines, specs, context.counters());
+    InitialCounters.registerNodeCounters(context.counters(), specs);
     starter.startAll(openErrors);
     // The log now records the creation. From here on, an empty disk is a lost one.
     DurableFiles.deleteTree(creationMarker);
     ProcessController controller =
         new ProcessController(
-            context, loop, new NodeServer(node, specs, logDisk), Map.of(loop, network));
+            context, loop, new NodeServer(node, specs, logDisk, starter::getStopReasons), Map.of(loop, network));
     Supervisor supervisor = new Supervisor(context, controller);
     supervisor.startListening(loop, network, Map.of());
     while (true) {

@@ -1,5 +1,6 @@
 package io.cellgate.server.process;
 
+import java.util.function.Supplier;
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.node.Node;
 import io.cellgate.node.NodeStatus;
@@ -13,7 +14,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /** A {@link Node} under admin control. {@code specs} are all its replicas, running or not. */
-record NodeServer(Node node, List<ReplicaSpec> specs, DelayedDisk logDisk) implements Server {
+record NodeServer(Node node, List<ReplicaSpec> specs, DelayedDisk logDisk, Supplier<Map<String, String>> stopReasons) implements Server {
   /** Bounds the time for which a status request occupies the event loop at once. */
   private static final int REPLICAS_PER_SLICE = 64;
 
@@ -25,7 +26,8 @@ record NodeServer(Node node, List<ReplicaSpec> specs, DelayedDisk logDisk) imple
           specs.subList(start, Math.min(start + REPLICAS_PER_SLICE, specs.size()));
       statuses.putAll(loop.callAndWait(() -> getStatuses(slice)));
     }
-    return new ServerStatus(describeProblem(statuses), statuses, null);
+    ServerStatus status = new ServerStatus("", statuses, stopReasons.get(), null);
+    return new ServerStatus(describeProblem(status), statuses, status.stopReasons(), null);
   }
 
   @Override
@@ -60,16 +62,16 @@ record NodeServer(Node node, List<ReplicaSpec> specs, DelayedDisk logDisk) imple
     return statuses;
   }
 
-  private String describeProblem(Map<String, NodeStatus> statuses) {
+  private String describeProblem(ServerStatus status) {
     List<String> failingIds =
         specs.stream()
             .map(ReplicaSpec::id)
-            .filter(id -> !ServerStatus.describeProblem(statuses.get(id)).isEmpty())
+            .filter(id -> !status.describeReplicaProblem(id).isEmpty())
             .toList();
     if (failingIds.isEmpty()) {
       return "";
     }
-    String problem = ServerStatus.describeProblem(statuses.get(failingIds.getFirst()));
+    String problem = status.describeReplicaProblem(failingIds.getFirst());
     return specs.size() == 1
         ? problem
         : "%d of %d replicas cannot serve, such as %s: %s"

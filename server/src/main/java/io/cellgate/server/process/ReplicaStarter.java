@@ -1,5 +1,6 @@
 package io.cellgate.server.process;
 
+import java.util.concurrent.ConcurrentHashMap;
 import io.cellgate.core.runtime.Counters;
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.node.Node;
@@ -40,6 +41,7 @@ final class ReplicaStarter {
   private final List<ReplicaSpec> specs;
   private final LongAdder rebuilds;
   private final Map<ReplicaSpec, Integer> rebuildCounts = new HashMap<>();
+  private final Map<String, String> stopReasons = new ConcurrentHashMap<>();
 
   /** The replicas that have stopped, and wait for their rebuild. */
   private final Queue<Corruption> corruptions = new ConcurrentLinkedQueue<>();
@@ -68,7 +70,7 @@ final class ReplicaStarter {
     for (ReplicaSpec spec : specs) {
       RuntimeException error = openErrors.get(spec);
       if (engines.hasConflictMarker(spec)) {
-        logConflict(spec);
+        reportConflict(spec);
       } else if (error == null) {
         startReplica(spec);
       } else {
@@ -83,6 +85,11 @@ final class ReplicaStarter {
       rebuildReplica(next.spec(), next.cause());
     }
     engines.markRebuilt(this::isVerified);
+  }
+
+  /** Returns why replicas stay stopped, by id. Any thread may call it. */
+  Map<String, String> getStopReasons() {
+    return Map.copyOf(stopReasons);
   }
 
   boolean isVerified(ReplicaSpec spec) {
@@ -112,12 +119,15 @@ final class ReplicaStarter {
     }
     // A restart forgets which entries were committed, and would let the primary overwrite them.
     DurableFiles.writeFile(engines.getConflictMarker(spec), conflict.getMessage() + "\n");
-    logConflict(spec);
+    reportConflict(spec);
     node.stopReplica(spec.id(), () -> {});
     replication.stopReplica(spec);
   }
 
-  private void logConflict(ReplicaSpec spec) {
+  private void reportConflict(ReplicaSpec spec) {
+    stopReasons.put(
+        spec.id(),
+        "it is stopped, because it has committed writes that its primary lacks; see docs/site-loss-runbook.md");
     LOGGER.error(
         "Replica {} stays stopped and keeps its data: it has committed writes that its shard's primary lacks, as after a revert of three replicas. See {}, and 'A replica contradicts its primary' in docs/site-loss-runbook.md",
         spec.id(),
@@ -136,6 +146,8 @@ final class ReplicaStarter {
   private void rebuildReplica(ReplicaSpec spec, RuntimeException cause) throws IOException {
     throwIfOnlyReplica(cause);
     if (rebuildCounts.merge(spec, 1, Integer::sum) > MAX_REBUILD_COUNT) {
+      stopReasons.put(
+          spec.id(), "it is stopped, because its data is corrupted repeatedly; check the disk");
       LOGGER.error(
           "Replica {} stays stopped, because its data was corrupted again after {} rebuilds; check the disk",
           spec.id(),

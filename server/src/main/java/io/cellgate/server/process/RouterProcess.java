@@ -37,6 +37,7 @@ public final class RouterProcess {
   /** Runs the router {@code id} until the process is stopped. */
   public static void run(ClusterConfig config, String id) throws IOException, InterruptedException {
     ProcessContext context = ProcessContext.open(config, id, "router");
+    InitialCounters.registerRouterCounters(context.counters());
     NettyEventLoop controlLoop =
         new EventLoops("control", 1, ProcessContext::haltProcess).getLoops().getFirst();
     NettyNetwork controlNetwork = new NettyNetwork(controlLoop, context.credentials());

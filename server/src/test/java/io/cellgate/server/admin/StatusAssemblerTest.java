@@ -1,0 +1,67 @@
+package io.cellgate.server.admin;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellgate.core.topology.ReplicaSpec;
+import io.cellgate.node.NodeStatus;
+import io.cellgate.replication.ReplicationStatus;
+import io.cellgate.server.config.ClusterConfig;
+import io.cellgate.server.config.TestConfigs;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class StatusAssemblerTest {
+  @TempDir Path directory;
+
+  @Test
+  void verifiedReplicaIsRecoveringUntilItHasCaughtUp() {
+    ClusterStatus status = assembleStatus(replica -> replica.id().equals("shard-0-c-0") ? 1000 : 0);
+
+    assertThat(status.replicas())
+        .filteredOn(replica -> replica.role() == ClusterStatus.Role.RECOVERING)
+        .extracting(ClusterStatus.Replica::id)
+        .containsExactly("shard-0-c-0");
+  }
+
+  @Test
+  void showsTheLagOfAWholeShard() {
+    ClusterStatus status = assembleStatus(replica -> replica.shard() == 1 ? 20 : 0);
+
+    assertThat(status.getReplicas(0)).extracting(ClusterStatus.Replica::lagMillis).containsOnly(0L);
+    assertThat(status.getReplicas(1))
+        .extracting(ClusterStatus.Replica::lagMillis)
+        .containsOnly(20_000L);
+  }
+
+  private ClusterStatus assembleStatus(ToIntFunction<ReplicaSpec> getLagSeconds) {
+    ClusterConfig config = TestConfigs.createConfig(directory, 2);
+    Map<String, AdminReply> replies = new HashMap<>();
+    for (String id : config.getProcessIds()) {
+      Map<String, NodeStatus> states =
+          config.getTopology().getReplicas().stream()
+              .filter(replica -> replica.nodeId().equals(id))
+              .collect(
+                  Collectors.toMap(
+                      ReplicaSpec::id, replica -> createState(getLagSeconds.applyAsInt(replica))));
+      ServerStatus server = new ServerStatus("", states, Map.of(), null);
+      replies.put(
+          id,
+          new AdminReply(new ProcessStatus(1, 0, 0, 0, 1, false, List.of(), Map.of(), server), ""));
+    }
+    return new StatusAssembler(config, replies, false).assembleStatus();
+  }
+
+  private static NodeStatus createState(int lagSeconds) {
+    long lagNanos = SECONDS.toNanos(lagSeconds);
+    return new NodeStatus(
+        NodeStatus.Role.REPLICA, 1, SECONDS.toNanos(2000) - lagNanos, lagNanos, lagNanos, lagSeconds == 0,
+        0, 0, 0, 0, 0, 0, List.of(), List.of(), new ReplicationStatus(1, 0, true, false, 1, 1, 1, ""));
+  }
+}
