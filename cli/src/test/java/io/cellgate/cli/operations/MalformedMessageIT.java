@@ -1,12 +1,5 @@
 package io.cellgate.cli.operations;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.cellgate.transport.protocol.ReplicaReport;
-import io.cellgate.transport.protocol.NodeLink;
-import io.cellgate.transport.protocol.TransactionId;
-import io.cellgate.transport.protocol.Request;
-import io.cellgate.core.codec.ByteWriter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cellgate.cli.harness.TestCluster;
 import io.cellgate.cli.harness.Waiting;
 import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.DataDirectory;
 import io.cellgate.server.config.ProcessConfig;
@@ -25,6 +19,10 @@ import io.cellgate.transport.netty.Credentials;
 import io.cellgate.transport.netty.EventLoops;
 import io.cellgate.transport.netty.NettyEventLoop;
 import io.cellgate.transport.netty.NettyNetwork;
+import io.cellgate.transport.protocol.NodeLink;
+import io.cellgate.transport.protocol.ReplicaReport;
+import io.cellgate.transport.protocol.Request;
+import io.cellgate.transport.protocol.TransactionId;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.util.List;
@@ -33,6 +31,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A peer that speaks another protocol loses its connection, and no process stops. */
 class MalformedMessageIT {

@@ -51,7 +51,9 @@ class MonitoringIT {
         .getConfig()
         .getReplicas(1)
         .forEach(replica ->
-            cluster.runCommand("fault", "lag", "--id", replica.id(), "--delay", "60s").requireSuccess());
+            cluster
+                .runCommand("fault", "lag", "--id", replica.id(), "--delay", "60s")
+                .requireSuccess());
     Path log = new DataDirectory(cluster.getConfig(), "router-a-0").getLogFile();
     Pattern line = Pattern.compile("Shard 1 is \\d+ ms behind the leading shard");
 

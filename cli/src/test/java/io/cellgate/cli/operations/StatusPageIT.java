@@ -171,7 +171,8 @@ class StatusPageIT {
       ServerStatus server =
           new ServerStatus(
               "",
-              statesByNode.getOrDefault(process.id(), Map.of()), Map.of(),
+              statesByNode.getOrDefault(process.id(), Map.of()),
+              Map.of(),
               process.isRouter() ? new ServerStatus.Router(1, 140_000_000, 0, List.of()) : null);
       Map<String, Long> counters = Map.of("sql_errors_total{code=\"9003\"}", 7L);
       replies.put(

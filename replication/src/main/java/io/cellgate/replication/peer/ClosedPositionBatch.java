@@ -1,11 +1,11 @@
 package io.cellgate.replication.peer;
 
-import java.util.Objects;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.replication.ClosedPosition;
 import io.cellgate.transport.Message;
 import java.util.List;
+import java.util.Objects;
 
 /** The closed positions of shards that one node leads. Nothing carries over between batches. */
 public record ClosedPositionBatch(List<Item> items) implements Message {

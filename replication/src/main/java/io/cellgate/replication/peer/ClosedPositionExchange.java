@@ -1,9 +1,9 @@
 package io.cellgate.replication.peer;
 
-import io.cellgate.core.codec.ByteReader;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.core.topology.Topology;
 import io.cellgate.replication.ClosedPosition;

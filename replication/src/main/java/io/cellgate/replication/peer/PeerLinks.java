@@ -194,7 +194,8 @@ public final class PeerLinks {
           case CLOSED_POSITIONS ->
               environment
                   .closedPositions()
-                  .receiveBatch(readBody(message, environment.closedPositions()::readBatch, position));
+                  .receiveBatch(
+                      readBody(message, environment.closedPositions()::readBatch, position));
         }
       }
     }

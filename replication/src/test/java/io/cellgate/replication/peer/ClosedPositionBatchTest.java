@@ -14,7 +14,8 @@ class ClosedPositionBatchTest {
   @ValueSource(ints = {-1, 2})
   void doesNotDecodeAShardThatIsOutOfRange(int shard) {
     ByteWriter writer = new ByteWriter();
-    new ClosedPositionBatch(List.of(new ClosedPositionBatch.Item(shard, 1, new ClosedPosition(1, 1))))
+    new ClosedPositionBatch(
+            List.of(new ClosedPositionBatch.Item(shard, 1, new ClosedPosition(1, 1))))
         .writeTo(writer);
 
     assertThatIndexOutOfBoundsException()

@@ -1,6 +1,5 @@
 package io.cellgate.router.cluster;
 
-import io.cellgate.transport.MalformedMessageException;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cellgate.core.error.ClusterError;
@@ -21,6 +20,7 @@ import io.cellgate.router.commit.PrimaryTransaction;
 import io.cellgate.router.routing.ClusterMonitor;
 import io.cellgate.router.routing.RecentWrites;
 import io.cellgate.router.routing.ShardRoute;
+import io.cellgate.transport.MalformedMessageException;
 import io.cellgate.transport.Network;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
@@ -256,7 +256,8 @@ public final class ClusterClient implements Cluster {
     if (request instanceof Request.DeadlockProbe probe) {
       transactions.onProbe(probe);
     } else if (request instanceof Request.InDoubt inDoubt) {
-      MalformedMessageException.decodeMessage(inDoubt, message -> message.checkIndexes(monitor.getTopology()));
+      MalformedMessageException.decodeMessage(
+          inDoubt, message -> message.checkIndexes(monitor.getTopology()));
       new OutcomeLookup(this, inDoubt).start();
     }
   }

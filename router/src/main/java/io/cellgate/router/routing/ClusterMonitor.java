@@ -31,7 +31,6 @@ public final class ClusterMonitor {
 
   private static final long MIN_PAUSE_NANOS = MILLISECONDS.toNanos(1000);
 
-
   /** Replicas also stay readable for 5 s without a primary, so a failover has 10 s. */
   private static final long CUT_OFF_DELAY_NANOS = MILLISECONDS.toNanos(5000);
 
@@ -128,7 +127,10 @@ public final class ClusterMonitor {
                   network,
                   batch ->
                       SiteTracker.readBatch(
-                          batch, topology, clock, (index, report) -> recordReport(index, report, true)),
+                          batch,
+                          topology,
+                          clock,
+                          (index, report) -> recordReport(index, report, true)),
                   () -> {});
         }
       }

@@ -1,6 +1,5 @@
 package io.cellgate.router.routing;
 
-import java.util.Objects;
 import static io.cellgate.transport.MalformedMessageException.decodeMessage;
 
 import io.cellgate.core.codec.ByteReader;
@@ -16,6 +15,7 @@ import io.cellgate.transport.protocol.ReplicaReport;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -79,14 +79,12 @@ final class SiteTracker {
   }
 
   /** Decodes a batch that a node or {@link #publish} sent. */
-  static void readBatch(ByteReader batch, Topology topology, PositionClock clock, ReportListener listener) {
+  static void readBatch(
+      ByteReader batch, Topology topology, PositionClock clock, ReportListener listener) {
     long position = decodeMessage(batch, ByteReader::readLong);
     List<IndexedReport> reports = new ArrayList<>();
     while (batch.getRemaining() > 0) {
-      reports.add(
-          decodeMessage(
-              batch,
-              reader -> IndexedReport.readFrom(reader, topology)));
+      reports.add(decodeMessage(batch, reader -> IndexedReport.readFrom(reader, topology)));
     }
     clock.observe(position);
     reports.forEach(entry -> listener.onReport(entry.index(), entry.report()));

@@ -1,6 +1,5 @@
 package io.cellgate.router.session;
 
-import io.cellgate.mysql.ProtocolError;
 import io.cellgate.core.auth.PasswordHash;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.BudgetReservation;
@@ -10,6 +9,7 @@ import io.cellgate.mysql.ClientCharacterSet;
 import io.cellgate.mysql.CommandHandler;
 import io.cellgate.mysql.MysqlConnection;
 import io.cellgate.mysql.PreparedStatement;
+import io.cellgate.mysql.ProtocolError;
 import io.cellgate.mysql.StateChange;
 import io.cellgate.mysql.StatementDescription;
 import io.cellgate.mysql.StatusFlags;

@@ -8,11 +8,13 @@ import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.testing.TestLoop;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AdmissionControlTest {
   private final TestLoop loop = new TestLoop();
   private boolean writes = true;
-  private final AdmissionControl admission = new AdmissionControl(loop, () -> false);
+  private boolean isRecovering;
+  private final AdmissionControl admission = new AdmissionControl(loop, () -> isRecovering);
 
   @Test
   void absorbsABurstThenLimitsEachBatchToItsBudget() {
@@ -75,6 +77,31 @@ class AdmissionControlTest {
     }
 
     assertThat(runBatch(1000, 5)).isEqualTo(401);
+  }
+
+  @Test
+  void shedsLastingOverloadOfPooledClients() {
+    assertThat(runOverloadOfPooledClients()).isLessThan(300);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "B15: during a recovery, reads queue for up to 2 s instead of getting 9002",
+      withExceptions = AssertionError.class)
+  void shedsLastingOverloadOfPooledClientsDuringARecovery() {
+    isRecovering = true;
+    assertThat(runOverloadOfPooledClients()).isLessThan(300);
+  }
+
+  /** Runs 40 batches of 300 reads that take 5 ms each, and returns how many the last admitted. */
+  private int runOverloadOfPooledClients() {
+    writes = false;
+    int admittedCount = 0;
+    for (int batch = 0; batch < 40; batch++) {
+      IntStream.range(0, 300).forEach(_ -> admission.recordCommand(SECONDS.toNanos(10)));
+      admittedCount = runBatch(300, 5);
+    }
+    return admittedCount;
   }
 
   /** Returns the number of admitted requests. A refusal takes no time. */

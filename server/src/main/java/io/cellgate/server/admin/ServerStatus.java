@@ -14,7 +14,10 @@ import org.jspecify.annotations.Nullable;
  * @param stopReasons why replicas of a node stay stopped until an operator acts, by id
  */
 public record ServerStatus(
-    String problem, Map<String, NodeStatus> replicas, Map<String, String> stopReasons, @Nullable Router router) {
+    String problem,
+    Map<String, NodeStatus> replicas,
+    Map<String, String> stopReasons,
+    @Nullable Router router) {
   /** Returns why the replica {@code id} cannot serve, or nothing. */
   public String describeReplicaProblem(String id) {
     return stopReasons.getOrDefault(id, describeProblem(replicas.get(id)));

@@ -1,8 +1,8 @@
 package io.cellgate.server.admin;
 
-import io.cellgate.core.shard.Cluster;
 import static java.util.Objects.requireNonNull;
 
+import io.cellgate.core.shard.Cluster;
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.node.NodeStatus;
 import io.cellgate.server.config.ClusterConfig;

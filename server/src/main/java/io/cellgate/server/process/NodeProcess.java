@@ -186,7 +186,10 @@ public final class NodeProcess {
     DurableFiles.deleteTree(creationMarker);
     ProcessController controller =
         new ProcessController(
-            context, loop, new NodeServer(node, specs, logDisk, starter::getStopReasons), Map.of(loop, network));
+            context,
+            loop,
+            new NodeServer(node, specs, logDisk, starter::getStopReasons),
+            Map.of(loop, network));
     Supervisor supervisor = new Supervisor(context, controller);
     supervisor.startListening(loop, network, Map.of());
     while (true) {

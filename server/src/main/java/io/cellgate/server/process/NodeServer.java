@@ -1,6 +1,5 @@
 package io.cellgate.server.process;
 
-import java.util.function.Supplier;
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.node.Node;
 import io.cellgate.node.NodeStatus;
@@ -11,10 +10,16 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** A {@link Node} under admin control. {@code specs} are all its replicas, running or not. */
-record NodeServer(Node node, List<ReplicaSpec> specs, DelayedDisk logDisk, Supplier<Map<String, String>> stopReasons) implements Server {
+record NodeServer(
+    Node node,
+    List<ReplicaSpec> specs,
+    DelayedDisk logDisk,
+    Supplier<Map<String, String>> stopReasons)
+    implements Server {
   /** Bounds the time for which a status request occupies the event loop at once. */
   private static final int REPLICAS_PER_SLICE = 64;
 

@@ -24,7 +24,8 @@ record RouterServer(ClusterMonitor monitor, PrimaryProbe probe) implements Serve
     boolean canServe = hasCut && status.shards().stream().anyMatch(RouterServer::isReadable);
     return new ServerStatus(
         canServe ? "" : "it reaches no readable replica",
-        Map.of(), Map.of(),
+        Map.of(),
+        Map.of(),
         new ServerStatus.Router(
             status.siteCut(),
             hasCut ? Math.max(0, status.siteCutAgeNanos()) : -1,

@@ -61,7 +61,20 @@ class StatusAssemblerTest {
   private static NodeStatus createState(int lagSeconds) {
     long lagNanos = SECONDS.toNanos(lagSeconds);
     return new NodeStatus(
-        NodeStatus.Role.REPLICA, 1, SECONDS.toNanos(2000) - lagNanos, lagNanos, lagNanos, lagSeconds == 0,
-        0, 0, 0, 0, 0, 0, List.of(), List.of(), new ReplicationStatus(1, 0, true, false, 1, 1, 1, ""));
+        NodeStatus.Role.REPLICA,
+        1,
+        SECONDS.toNanos(2000) - lagNanos,
+        lagNanos,
+        lagNanos,
+        lagSeconds == 0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        List.of(),
+        List.of(),
+        new ReplicationStatus(1, 0, true, false, 1, 1, 1, ""));
   }
 }

@@ -15,9 +15,8 @@ class CutOffRouterScenarioTest extends Scenario {
     addFault(
         cluster
             .getNetwork()
-            .partition(
-                (sender, receiver) ->
-                    sender.getSite().equals("a") != receiver.getSite().equals("a")));
+            .partition((sender, receiver) ->
+                sender.getSite().equals("a") != receiver.getSite().equals("a")));
     assertNoRouterIsCutOffDuring(9000);
     runForMillis(2000);
     assertThat(cluster.getRouters())

@@ -1,13 +1,13 @@
 package io.cellgate.transport.protocol;
 
-import io.cellgate.core.topology.Topology;
-import java.util.Objects;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.shard.ShardRequest;
+import io.cellgate.core.topology.Topology;
 import io.cellgate.transport.Message;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
