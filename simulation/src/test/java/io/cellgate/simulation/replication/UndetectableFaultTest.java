@@ -109,6 +109,30 @@ final class UndetectableFaultTest {
     requireNoPrimaryLacksACommit();
   }
 
+  /** The old machine and replicas 3 and 4 get no message from the other three after the rebuild. */
+  @Test
+  @ExpectedToFail(
+      value = "F26: three replicas that miss a forced recovery are still a quorum",
+      withExceptions = BrokenPromiseException.class)
+  void forcedRecoveryWithARebuiltNodeLeavesNoOldQuorum() {
+    SimulatedReplica rebuilt = shard.getReplica(2);
+    shard.getReplicas(2, 3, 4).forEach(SimulatedReplica::kill);
+    MachineSnapshot oldMachine = rebuilt.createMachineSnapshot();
+    rebuilt.wipe();
+    rebuilt.start();
+    shard.runFor(3000);
+    shard.acceptDataLoss();
+    shard.waitUntil("the recovery", () -> shard.getPrimaryIndex() == 0);
+    shard.runFor(3000);
+    commitEntry();
+    shard.getReplicas(0, 1).forEach(SimulatedReplica::kill);
+    rebuilt.revertTo(oldMachine);
+    shard.invariants.expireCommits();
+    shard.getReplicas(2, 3, 4).forEach(SimulatedReplica::start);
+    shard.runFor(10_000);
+    requirePromise(shard.getPrimaryIndex() < 0, "replicas without the write elect no primary");
+  }
+
   @Test
   @ExpectedToFail(
       value = "W1: a step back of the wall clock cancels the evidence of a suspension",
