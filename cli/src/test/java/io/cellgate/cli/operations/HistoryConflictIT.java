@@ -105,9 +105,9 @@ class HistoryConflictIT {
           "the status names the conflict",
           () -> cluster.getStatus().getReplica(stoppedId).problem().contains("its primary lacks"));
 
-      // The runbook's steps that continue from the intact replicas.
+      // The runbook's steps that continue from the stopped replicas.
       cluster.kill(getNodeIds(replicas));
-      Stream.of(revertedIds).forEach(cluster::wipe);
+      replicas.stream().filter(hasMarker.negate()).map(ReplicaSpec::nodeId).forEach(cluster::wipe);
       intact.forEach(replica -> DurableFiles.deleteTree(getMarker(cluster, replica)));
       cluster.startStopped();
       cluster
