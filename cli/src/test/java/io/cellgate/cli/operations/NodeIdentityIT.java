@@ -1,6 +1,7 @@
 package io.cellgate.cli.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cellgate.cli.harness.CommandResult;
 import io.cellgate.cli.harness.TestCluster;
@@ -21,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,10 +30,35 @@ import org.junit.jupiter.api.io.TempDir;
 /** Commands and starts with a topology file that is outdated, or is another cluster's. */
 class NodeIdentityIT {
   private static final String REPLICA_ID = "shard-0-c-0";
+  private static final String OTHER_HOST = "127.0.0.9";
 
   private final TestCluster cluster = TestCluster.start(1);
   private final ClusterConfig config = cluster.getConfig();
   private final String nodeId = config.getTopology().getProcessId(REPLICA_ID);
+
+  /** This node dials all of its peers, and none of them dials it to replicate. */
+  private final String dialerId = config.getTopology().getProcessId("shard-0-a-0");
+
+  private final List<String> dialerIds = List.of(dialerId);
+
+  /** The node {@link #dialerId} with another data directory. */
+  private final class SecondNode implements AutoCloseable {
+    final ClusterConfig secondConfig;
+    final ProcessLauncher launcher;
+
+    SecondNode(Path directory, String listenAddress) throws IOException {
+      Files.createSymbolicLink(directory.resolve("secrets"), config.getSecrets().directory());
+      secondConfig = copyTopology(directory.resolve("topology.json"), listenAddress);
+      ProcessOwner.writeCurrentProcess(secondConfig);
+      launcher = new ProcessLauncher(secondConfig);
+    }
+
+    @Override
+    public void close() {
+      launcher.killProcesses(dialerIds);
+      launcher.releaseResources(dialerIds);
+    }
+  }
 
   @AfterEach
   void stopCluster() {
@@ -88,40 +115,59 @@ class NodeIdentityIT {
 
   @Test
   void oldMachineStopsOnceItsNodeHasStartedOnANewOne(@TempDir Path newMachine) throws Exception {
-    // This node dials all of its peers, so the new machine needs no inbound connection.
-    String rebuiltId = config.getTopology().getProcessId("shard-0-a-0");
-    List<String> ids = List.of(rebuiltId);
-    Path newFile =
-        Files.writeString(
-            newMachine.resolve("topology.json"),
-            Files.readString(config.getFile())
-                .replace("\"listen_address\": \"\"", "\"listen_address\": \"127.0.0.9\""));
-    Files.createSymbolicLink(newMachine.resolve("secrets"), config.getSecrets().directory());
-    ClusterConfig newConfig = TopologyFile.read(newFile);
-    ProcessOwner.writeCurrentProcess(newConfig);
-    ProcessLauncher newLauncher = new ProcessLauncher(newConfig);
-    URL readyUrl =
-        URI.create("http://127.0.0.9:" + config.getProcess(rebuiltId).httpPort() + "/ready")
-            .toURL();
-    cluster.pause(rebuiltId);
-    try {
-      newLauncher.startProcesses(ids);
-      Waiting.waitUntil(
-          "the new machine is ready",
-          () ->
-              ((HttpURLConnection) readyUrl.openConnection(Proxy.NO_PROXY)).getResponseCode()
-                  == 200);
-      cluster.resume(rebuiltId);
-      Waiting.waitUntil(
-          "the old machine stops", () -> cluster.getLauncher().findPids(ids).isEmpty());
-      assertThat(new DataDirectory(config, rebuiltId).getLogFile())
+    // The old machine gives up the node's address, and stays a member since it dials its peers.
+    ProcessLauncher oldLauncher =
+        new ProcessLauncher(copyTopology(config.getFile().resolveSibling("old.json"), OTHER_HOST));
+    cluster.kill(dialerId);
+    oldLauncher.startProcesses(dialerIds);
+    waitUntilReady(OTHER_HOST);
+    cluster.pause(dialerId);
+    try (SecondNode newNode = new SecondNode(newMachine, "")) {
+      newNode.launcher.startProcesses(dialerIds);
+      waitUntilReady(config.getProcess(dialerId).host());
+      cluster.resume(dialerId);
+      Waiting.waitUntil("the old machine stops", () -> oldLauncher.findPids(dialerIds).isEmpty());
+      assertThat(new DataDirectory(config, dialerId).getLogFile())
           .content()
           .contains("on another machine");
-      assertThat(newLauncher.findPids(ids)).containsKey(rebuiltId);
-    } finally {
-      newLauncher.killProcesses(ids);
-      newLauncher.releaseResources(ids);
+
+      Map<String, Long> newPids = newNode.launcher.findPids(dialerIds);
+      oldLauncher.startProcesses(dialerIds);
+      waitUntilUnconfirmed(config, newNode.launcher);
+      assertThat(newNode.launcher.findPids(dialerIds)).isNotEmpty().isEqualTo(newPids);
+      waitUntilReady(config.getProcess(dialerId).host());
     }
+  }
+
+  @Test
+  void secondStartsLeaveTheRunningNodeServing(@TempDir Path sameHost, @TempDir Path otherHost)
+      throws Exception {
+    Map<String, Long> pids = cluster.getLauncher().findPids(dialerIds);
+    try (SecondNode duplicate = new SecondNode(sameHost, "");
+        SecondNode remote = new SecondNode(otherHost, OTHER_HOST)) {
+      assertThatThrownBy(() -> duplicate.launcher.startProcesses(dialerIds))
+          .hasMessageContaining("cannot listen");
+      remote.launcher.startProcesses(dialerIds);
+      waitUntilUnconfirmed(remote.secondConfig, cluster.getLauncher());
+      assertThat(cluster.getLauncher().findPids(dialerIds)).isEqualTo(pids);
+      waitUntilReady(config.getProcess(dialerId).host());
+    }
+  }
+
+  @Test
+  void nodeRejoinsAfterAStartInTheWrongDirectory(@TempDir Path wrongDirectory) throws Exception {
+    String host = config.getProcess(dialerId).host();
+    cluster.kill(dialerId);
+    try (SecondNode mistaken = new SecondNode(wrongDirectory, "")) {
+      mistaken.launcher.startProcesses(dialerIds);
+      waitUntilReady(host);
+    }
+    cluster.startStopped();
+    waitUntilReady(host);
+    assertThat(new DataDirectory(config, dialerId).getLogFile())
+        .content()
+        .contains("Restarting as a new instance")
+        .doesNotContain("Rebuilding");
   }
 
   @Test
@@ -139,6 +185,31 @@ class NodeIdentityIT {
     }
     assertThat(cluster.getLauncher().findPids(config.getProcessIds()))
         .containsOnlyKeys(config.getProcessIds());
+  }
+
+  private ClusterConfig copyTopology(Path file, String listenAddress) throws IOException {
+    Files.writeString(
+        file,
+        Files.readString(config.getFile())
+            .replace("\"listen_address\": \"\"", "\"listen_address\": \"" + listenAddress + "\""));
+    return TopologyFile.read(file);
+  }
+
+  private void waitUntilReady(String host) throws IOException {
+    URL url =
+        URI.create("http://" + host + ":" + config.getProcess(dialerId).httpPort() + "/ready")
+            .toURL();
+    Waiting.waitUntil(
+        url + " answers 200",
+        () -> ((HttpURLConnection) url.openConnection(Proxy.NO_PROXY)).getResponseCode() == 200);
+  }
+
+  /** Also returns if the node of {@code memberLauncher} exits, for the caller to report. */
+  private void waitUntilUnconfirmed(ClusterConfig nodeConfig, ProcessLauncher memberLauncher) {
+    Path logFile = new DataDirectory(nodeConfig, dialerId).getLogFile();
+    Waiting.waitUntil(
+        logFile + " reports that no peer has connected",
+        () -> Files.readString(logFile).contains("No peer has connected") || memberLauncher.findPids(dialerIds).isEmpty());
   }
 
   private CommandResult replaceNode(String host) {

@@ -16,7 +16,9 @@ import io.cellgate.replication.disk.FileSystemDisk;
 import io.cellgate.server.CommandException;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.DurableFiles;
+import io.cellgate.server.config.Hosts;
 import io.cellgate.server.config.StartupSpace;
+import io.cellgate.server.process.StoredInstances.StaleInstanceException;
 import io.cellgate.sql.program.ProgramDecoder;
 import io.cellgate.storage.EngineCorruptedException;
 import io.cellgate.transport.netty.EventLoops;
@@ -38,6 +40,7 @@ import org.slf4j.LoggerFactory;
 public final class NodeProcess {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeProcess.class);
   private static final Duration MEDIA_ERROR_TIMEOUT = Duration.ofSeconds(5);
+  private static final int UNCONFIRMED_WARNING_SECONDS = 5;
 
   private final ProcessContext context;
   private final Path stateDirectory;
@@ -66,8 +69,11 @@ public final class NodeProcess {
                 .map(spec -> NodeEngines.getDirectory(process.stateDirectory, spec))
                 .toList());
     StoredInstances instances = new StoredInstances(process.context.directory(), id);
-    for (int rebuildCount = 0; rebuildCount <= MAX_REBUILD_COUNT; rebuildCount++) {
-      process.runUntilCorrupted(instances);
+    int rebuildCount = 0;
+    while (rebuildCount <= MAX_REBUILD_COUNT) {
+      if (process.runUntilCorrupted(instances)) {
+        rebuildCount++;
+      }
     }
     throw new CommandException(
         "the data in "
@@ -77,8 +83,11 @@ public final class NodeProcess {
             + " rebuilds; check the disk");
   }
 
-  /** Returns with the corrupted log and engine set aside, so that the next run starts empty. */
-  private void runUntilCorrupted(StoredInstances instances)
+  /**
+   * Returns true with the corrupted log and engine set aside, so that the next run starts empty, or
+   * false with its data intact if the next run must be a new instance.
+   */
+  private boolean runUntilCorrupted(StoredInstances instances)
       throws IOException, InterruptedException {
     BlockingQueue<Throwable> corruption = new LinkedBlockingQueue<>();
     EventLoops loops =
@@ -86,7 +95,7 @@ public final class NodeProcess {
             "node",
             1,
             error -> {
-              if (isCorruption(error)) {
+              if (isCorruption(error) || error instanceof StaleInstanceException) {
                 corruption.add(error);
               } else {
                 ProcessContext.haltProcess(error);
@@ -107,6 +116,12 @@ public final class NodeProcess {
       }
       cause = e;
     }
+    if (cause instanceof StaleInstanceException) {
+      LOGGER.warn("Restarting as a new instance, unverified: {}", cause.getMessage());
+      closeResources(loops, engines);
+      instances.beginNewInstance();
+      return false;
+    }
     LOGGER.error(
         "Rebuilding all replicas of this node from their peers, because its data is corrupted",
         cause);
@@ -114,12 +129,17 @@ public final class NodeProcess {
     DurableFiles.deleteTree(creationMarker);
     // Before anything is closed, so that a crash cannot leave a log without its engine.
     damagedState.moveAside();
+    closeResources(loops, engines);
+    DurableFiles.deleteTree(stateDirectory);
+    return true;
+  }
+
+  private void closeResources(EventLoops loops, NodeEngines engines) throws IOException {
     loops.close();
     engines.close();
     if (openReplication != null) {
       openReplication.close();
     }
-    DurableFiles.deleteTree(stateDirectory);
   }
 
   /** Returns whether {@code error} shows that the data of all of this node's replicas is lost. */
@@ -191,19 +211,32 @@ public final class NodeProcess {
             new NodeServer(node, specs, logDisk, starter::getStopReasons),
             Map.of(loop, network));
     Supervisor supervisor = new Supervisor(context, controller);
+    checkInstance(instances, starter, 0);
     supervisor.startListening(loop, network, Map.of());
-    while (true) {
+    for (long checkCount = 1; ; checkCount++) {
       Throwable cause = corruption.poll(1, SECONDS);
       if (cause != null) {
         return cause;
       }
 
       supervisor.runChecks();
+      checkInstance(instances, starter, checkCount);
       context.directory().repairRollbackRecordDirectory(rollbackRecordDirectory);
       starter.runRebuilds();
       if (damagedState.isAwaitingRebuild() && specs.stream().allMatch(starter::isVerified)) {
         damagedState.markRebuilt();
       }
+    }
+  }
+
+  private void checkInstance(StoredInstances instances, ReplicaStarter starter, long seconds) {
+    if (!instances.wasVerified() && specs.stream().anyMatch(starter::isVerified)) {
+      instances.markVerified();
+    }
+    if (instances.isUnconfirmed() && seconds % 60 == UNCONFIRMED_WARNING_SECONDS) {
+      LOGGER.warn(
+          "No peer has connected to this process at {}, so it does not replicate. Its peers are down, or that address reaches another process",
+          Hosts.formatAddress(context.process().host(), context.process().port()));
     }
   }
 }

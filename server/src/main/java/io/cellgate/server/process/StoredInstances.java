@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.cellgate.server.CommandException;
 import io.cellgate.server.config.ChecksummedFile;
 import io.cellgate.server.config.DataDirectory;
+import io.cellgate.server.config.DurableFiles;
 import io.cellgate.transport.netty.InstanceRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -30,17 +31,40 @@ final class StoredInstances implements InstanceRegistry {
   /** Kept outside the directory, so that a directory that is moved or restored does not match. */
   private record Issue(String bootId, String directory, long number) {}
 
+  private enum State {
+    /** A new instance that no peer has reached at its address. It has no number. */
+    UNCONFIRMED,
+    /** A new instance that no peer has accepted, so that its number can still be raised. */
+    ISSUED,
+    /** The previous process's instance, which no peer has accepted since this start. */
+    RESUMED,
+    ACCEPTED
+  }
+
+  /**
+   * The higher number may be a predecessor's, because this process has not served with its own. The
+   * node must reopen its log after {@link #beginNewInstance}.
+   */
+  static final class StaleInstanceException extends IllegalStateException {
+    private static final long serialVersionUID = 1L;
+
+    StaleInstanceException(String message) {
+      super(message);
+    }
+  }
+
+  private final DataDirectory directory;
   private final String localId;
   private final Path directoryPath;
   private final String bootId;
   private final ChecksummedFile<Instances> instancesFile;
   private final ChecksummedFile<Issue> issueFile;
   private Map<String, Long> numbers;
-
-  /** Whether no peer has accepted this instance yet, so that its number can still be raised. */
-  private boolean isUnused;
+  private volatile State state = State.RESUMED;
+  private volatile boolean wasVerified;
 
   StoredInstances(DataDirectory directory, String localId) throws IOException {
+    this.directory = directory;
     this.localId = localId;
     directoryPath = directory.getPath().toRealPath();
     bootId = Files.exists(BOOT_ID_FILE) ? Files.readString(BOOT_ID_FILE, ISO_8859_1).strip() : "";
@@ -49,32 +73,73 @@ final class StoredInstances implements InstanceRegistry {
     Instances stored = instancesFile.read();
     numbers = stored == null ? Map.of() : Map.copyOf(stored.numbers());
     if (!createIssue().equals(issueFile.read())) {
-      directory.deleteRollbackRecord();
-      // The wall clock only makes it likely that the first attempt exceeds all earlier numbers.
-      issueNumber(Math.max(getLocalNumber(), MILLISECONDS.toNanos(System.currentTimeMillis())));
-      isUnused = true;
+      beginNewInstance();
     }
+  }
+
+  /** Must precede the opening of the log, so that the node's replicas start unverified. */
+  void beginNewInstance() {
+    directory.deleteRollbackRecord();
+    state = State.UNCONFIRMED;
+    wasVerified = false;
+  }
+
+  /** Records that a replica of this process is verified. A higher number is then a successor's. */
+  void markVerified() {
+    wasVerified = true;
+  }
+
+  boolean wasVerified() {
+    return wasVerified;
+  }
+
+  boolean isUnconfirmed() {
+    return state == State.UNCONFIRMED;
   }
 
   @Override
   public Map<String, Long> getNumbers() {
-    return numbers;
+    return isUnconfirmed() ? Map.of(localId, UNCONFIRMED_NUMBER) : numbers;
+  }
+
+  @Override
+  public void confirmAddress() throws IOException {
+    if (!isUnconfirmed()) {
+      return;
+    }
+    try {
+      // The wall clock only makes it likely that the first attempt exceeds all earlier numbers.
+      issueNumber(Math.max(getLocalNumber(), MILLISECONDS.toNanos(System.currentTimeMillis())));
+    } catch (CommandException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+    state = State.ISSUED;
   }
 
   @Override
   public void mergeNumbers(Map<String, Long> received) throws IOException {
     long highestNumber = received.getOrDefault(localId, 0L);
-    if (highestNumber > getLocalNumber() && !isUnused) {
-      throw new IllegalStateException(
-          "%s has been started in another directory or on another machine since %s was. To use this one again, stop the other and delete %s"
-              .formatted(localId, directoryPath, issueFile.path()));
+    if (highestNumber > getLocalNumber() && state != State.ISSUED) {
+      // Makes the next start a new instance, with a number above highestNumber.
+      DurableFiles.deleteTree(issueFile.path());
+      storeNumbers(Map.of(localId, highestNumber));
+      String message =
+          "%s has been started in another directory or on another machine since it was started in %s"
+              .formatted(localId, directoryPath);
+      if (state == State.ACCEPTED && wasVerified) {
+        throw new IllegalStateException(
+            message + ". To use this directory again, stop the other process and start this one");
+      }
+      throw new StaleInstanceException(message + ", or its wall clock is behind");
     }
     try {
       if (highestNumber > getLocalNumber()) {
         issueNumber(highestNumber);
       } else {
         storeNumbers(received);
-        isUnused &= highestNumber < getLocalNumber();
+        if (highestNumber == getLocalNumber()) {
+          state = State.ACCEPTED;
+        }
       }
     } catch (CommandException e) {
       throw new IOException(e.getMessage(), e);

@@ -50,17 +50,15 @@ class StoredInstancesTest {
 
   @Test
   void followerLearnsOfANewInstanceBeforeItsPrimaryCountsIt() throws IOException {
-    TestNode oldNode = new TestNode(REBUILT_ID, "old");
-    TestNode primary = new TestNode(PRIMARY_ID, "primary");
-    TestNode follower = new TestNode(FOLLOWER_ID, "follower");
+    TestNode oldNode = startMember(REBUILT_ID, "old");
+    TestNode primary = startMember(PRIMARY_ID, "primary");
+    TestNode follower = startMember(FOLLOWER_ID, "follower");
     assertThat(oldNode.dialPeer(PRIMARY_ID).greeted.join()).isTrue();
     Link replication = primary.dialPeer(FOLLOWER_ID);
     assertThat(replication.greeted.join()).isTrue();
 
     TestNode newNode = new TestNode(REBUILT_ID, "new");
-    while (!newNode.dialPeer(PRIMARY_ID).greeted.join()) {
-      assertThat(newNode.failure).isNotDone();
-    }
+    newNode.dialUntilAccepted(PRIMARY_ID);
     replication.closed.join();
     assertThat(primary.dialPeer(FOLLOWER_ID).greeted.join()).isTrue();
 
@@ -75,9 +73,10 @@ class StoredInstancesTest {
   @Test
   void newInstanceWithASlowClockRaisesItsNumber() throws IOException {
     long futureNumber = Long.MAX_VALUE / 2;
-    loadInstances(PRIMARY_ID, "primary").mergeNumbers(Map.of(REBUILT_ID, futureNumber));
+    loadConfirmed(PRIMARY_ID, "primary").mergeNumbers(Map.of(REBUILT_ID, futureNumber));
     var _ = new TestNode(PRIMARY_ID, "primary");
     TestNode newNode = new TestNode(REBUILT_ID, "new");
+    newNode.instances.confirmAddress();
     assertThat(newNode.dialPeer(PRIMARY_ID).greeted.join()).isFalse();
     assertThat(newNode.dialPeer(PRIMARY_ID).greeted.join()).isTrue();
     assertThat(loadInstances(PRIMARY_ID, "primary").getNumbers().get(REBUILT_ID))
@@ -86,11 +85,81 @@ class StoredInstancesTest {
 
   @Test
   void onlyARestartInTheSameDirectoryKeepsTheNumber() throws IOException {
-    long number = loadInstances(REBUILT_ID, "old").getNumbers().get(REBUILT_ID);
+    long number = loadConfirmed(REBUILT_ID, "old").getNumbers().get(REBUILT_ID);
     assertThat(loadInstances(REBUILT_ID, "old").getNumbers()).containsEntry(REBUILT_ID, number);
     Files.move(directory.resolve("old"), directory.resolve("clone"));
-    assertThat(loadInstances(REBUILT_ID, "clone").getNumbers().get(REBUILT_ID))
+    assertThat(loadConfirmed(REBUILT_ID, "clone").getNumbers().get(REBUILT_ID))
         .isGreaterThan(number);
+  }
+
+  @Test
+  void processThatTheAddressDoesNotReachSupersedesNothing() throws IOException {
+    TestNode realNode = startMember(REBUILT_ID, "real");
+    var _ = startMember(PRIMARY_ID, "primary");
+    Link replication = realNode.dialPeer(PRIMARY_ID);
+    assertThat(replication.greeted.join()).isTrue();
+    Map<String, Long> numbers = loadInstances(PRIMARY_ID, "primary").getNumbers();
+    Peer realAddress = peers.get(REBUILT_ID);
+
+    for (int startCount = 0; startCount < 2; startCount++) {
+      TestNode mistakenNode = new TestNode(REBUILT_ID, "mistaken");
+      peers.put(REBUILT_ID, realAddress);
+      for (int dialCount = 0; dialCount < 10; dialCount++) {
+        assertThat(mistakenNode.dialPeer(PRIMARY_ID).greeted.join()).isFalse();
+      }
+    }
+    assertThat(loadInstances(PRIMARY_ID, "primary").getNumbers()).isEqualTo(numbers);
+    assertThat(replication.closed).isNotDone();
+    assertThat(realNode.dialPeer(PRIMARY_ID).greeted.join()).isTrue();
+  }
+
+  @Test
+  void directoryThatWasSupersededWhileStoppedRejoinsAsANewInstance() throws IOException {
+    long realNumber = loadConfirmed(REBUILT_ID, "real").getNumbers().get(REBUILT_ID);
+    loadConfirmed(PRIMARY_ID, "primary").mergeNumbers(Map.of(REBUILT_ID, realNumber));
+    var _ = new TestNode(PRIMARY_ID, "primary");
+    TestNode mistakenNode = new TestNode(REBUILT_ID, "mistaken");
+    mistakenNode.dialUntilAccepted(PRIMARY_ID);
+    mistakenNode.instances.markVerified();
+
+    TestNode resumedNode = new TestNode(REBUILT_ID, "real");
+    var _ = resumedNode.dialPeer(PRIMARY_ID);
+    assertThat(resumedNode.failure.join())
+        .isInstanceOf(StoredInstances.StaleInstanceException.class);
+    TestNode realNode = new TestNode(REBUILT_ID, "real");
+    assertThat(realNode.instances.isUnconfirmed()).isTrue();
+    realNode.dialUntilAccepted(PRIMARY_ID);
+
+    var _ = mistakenNode.dialPeer(PRIMARY_ID);
+    assertThat(mistakenNode.failure.join()).isExactlyInstanceOf(IllegalStateException.class);
+  }
+
+  @Test
+  void unverifiedInstanceWithASlowClockRestartsAboveItsPredecessor() throws IOException {
+    long futureNumber = Long.MAX_VALUE / 2;
+    loadConfirmed(PRIMARY_ID, "primary").mergeNumbers(Map.of(REBUILT_ID, futureNumber));
+    var _ = new TestNode(PRIMARY_ID, "primary");
+    var _ = startMember(FOLLOWER_ID, "empty");
+    TestNode newNode = new TestNode(REBUILT_ID, "new");
+    newNode.dialUntilAccepted(FOLLOWER_ID);
+
+    var _ = newNode.dialPeer(PRIMARY_ID);
+    assertThat(newNode.failure.join()).isInstanceOf(StoredInstances.StaleInstanceException.class);
+    TestNode restartedNode = new TestNode(REBUILT_ID, "new");
+    restartedNode.dialUntilAccepted(FOLLOWER_ID);
+    restartedNode.dialUntilAccepted(PRIMARY_ID);
+    assertThat(restartedNode.instances.getNumbers().get(REBUILT_ID)).isGreaterThan(futureNumber);
+  }
+
+  private TestNode startMember(String id, String machine) throws IOException {
+    var _ = loadConfirmed(id, machine);
+    return new TestNode(id, machine);
+  }
+
+  private StoredInstances loadConfirmed(String id, String machine) throws IOException {
+    StoredInstances instances = loadInstances(id, machine);
+    instances.confirmAddress();
+    return instances;
   }
 
   private StoredInstances loadInstances(String id, String machine) throws IOException {
@@ -104,6 +173,7 @@ class StoredInstancesTest {
   /** Greets each replication connection that it accepts. */
   private final class TestNode {
     final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+    final StoredInstances instances;
     private final NettyEventLoop loop;
     private final NettyNetwork network;
 
@@ -111,11 +181,13 @@ class StoredInstancesTest {
       EventLoops loops = new EventLoops(machine, 1, failure::complete);
       allLoops.add(loops);
       loop = loops.getLoops().getFirst();
+      instances = loadInstances(id, machine);
       network =
           new NettyNetwork(
               loop,
               new Credentials(1, id, peers, new byte[] {1}, null, InjectedLinks.createDisabled()),
-              loadInstances(id, machine));
+              instances);
+      network.listen(Service.ADMIN, _ -> new Link());
       network.listen(
           Service.REPLICATION,
           connection -> {
@@ -124,6 +196,12 @@ class StoredInstancesTest {
           });
       int port = network.bind(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0));
       peers.put(id, new Peer(id, "a", "127.0.0.1", port, Set.of(0), 0));
+    }
+
+    void dialUntilAccepted(String peerId) {
+      while (!dialPeer(peerId).greeted.join()) {
+        assertThat(failure).isNotDone();
+      }
     }
 
     Link dialPeer(String peerId) {

@@ -20,11 +20,18 @@ final class ClientConnection extends NettyConnection {
 
   private final String peerId;
   private final Message hello;
+  private boolean isProbe;
 
   ClientConnection(NettyNetwork network, String peerId, Service service, Handler handler) {
     super(network, handler);
     this.peerId = peerId;
     this.hello = handshake.createHello(peerId, service);
+  }
+
+  /** Like {@link #start}, but closes after the handshake. */
+  void startProbe() {
+    isProbe = true;
+    start();
   }
 
   void start() {
@@ -57,7 +64,11 @@ final class ClientConnection extends NettyConnection {
   @Override
   void onHandshakeFrame(ByteReader challenge) throws Handshake.RefusedException {
     sendHandshakeFrame(handshake.answerChallenge(challenge));
-    completeHandshake();
+    if (isProbe) {
+      close();
+    } else {
+      completeHandshake();
+    }
   }
 
   private void handleLookup(Peer peer, Optional<InetAddress> result) {

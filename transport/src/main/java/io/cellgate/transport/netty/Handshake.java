@@ -121,6 +121,16 @@ final class Handshake {
 
   void verifyProof(ByteReader proof) throws RefusedException {
     verifyMac("client", proof);
+    instances.confirmAddress(requireNonNull(peerId));
+  }
+
+  /** Returns whether the peer is a new instance that no node has reached at its address yet. */
+  boolean isPeerUnconfirmed() {
+    return instances.isPeerUnconfirmed(requireNonNull(peerId));
+  }
+
+  boolean hasUnconfirmedEnd() {
+    return instances.hasUnconfirmedEnd(requireNonNull(peerId));
   }
 
   /** Follows {@link #answerChallenge} or {@link #verifyProof}. */

@@ -6,6 +6,7 @@ import io.cellgate.transport.Service;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -41,8 +42,37 @@ final class InstanceExchange {
     }
   }
 
+  /** Follows the authentication of {@code clientId}, which has dialed this process. */
+  void confirmAddress(String clientId) throws Handshake.RefusedException {
+    if (credentials.getCommonNodeIds(clientId).isEmpty()) {
+      return;
+    }
+    try {
+      registry.confirmAddress();
+    } catch (IOException e) {
+      throw new Handshake.RefusedException(
+          "this node's instance number cannot be stored: " + e.getMessage());
+    }
+  }
+
+  boolean isPeerUnconfirmed(String peerId) {
+    return isUnconfirmed(received, peerId);
+  }
+
+  /** Returns whether either end had no number yet, so that the connection must not be used. */
+  boolean hasUnconfirmedEnd(String peerId) {
+    return isPeerUnconfirmed(peerId) || isUnconfirmed(sent, credentials.localId());
+  }
+
+  private static boolean isUnconfirmed(Map<String, Long> numbers, String id) {
+    return Objects.equals(numbers.get(id), InstanceRegistry.UNCONFIRMED_NUMBER);
+  }
+
   /** Stores the numbers of the authenticated {@code peerId}. */
   void storeNumbers(String peerId) throws Handshake.RefusedException {
+    if (hasUnconfirmedEnd(peerId)) {
+      return;
+    }
     Map<String, Long> merged = selectNumbers(received);
     sent.forEach((id, number) -> merged.merge(id, number, Math::max));
     if (merged.isEmpty()) {

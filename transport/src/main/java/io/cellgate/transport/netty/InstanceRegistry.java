@@ -9,8 +9,14 @@ import java.util.Map;
  * on an empty disk. The ends of a replication connection store the same numbers before they use it,
  * and each is its id's latest instance. So the three replicas whose commit verifies a new instance
  * have all refused the earlier ones, which are left without a quorum.
+ *
+ * <p>A new instance gets its number only when a peer has reached it at the node's address. A second
+ * process that is started by mistake, or that fails to listen, therefore supersedes nothing.
  */
 public interface InstanceRegistry {
+  /** The local number before {@link #confirmAddress}. It asks the peer to dial this node. */
+  long UNCONFIRMED_NUMBER = 0;
+
   /** For routers and tools, which are in no quorum. */
   InstanceRegistry NONE =
       new InstanceRegistry() {
@@ -21,6 +27,9 @@ public interface InstanceRegistry {
 
         @Override
         public void mergeNumbers(Map<String, Long> received) {}
+
+        @Override
+        public void confirmAddress() {}
       };
 
   /** Returns an immutable map by node id. */
@@ -33,4 +42,11 @@ public interface InstanceRegistry {
    * @throws IllegalStateException if this node has a later instance, and must stop
    */
   void mergeNumbers(Map<String, Long> received) throws IOException;
+
+  /**
+   * Records that a node with a common shard has reached this process at its address.
+   *
+   * @throws IOException if the number of a new instance cannot be stored
+   */
+  void confirmAddress() throws IOException;
 }

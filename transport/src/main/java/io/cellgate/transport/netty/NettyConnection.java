@@ -121,7 +121,8 @@ abstract sealed class NettyConnection extends ChannelInboundHandlerAdapter
   }
 
   /**
-   * Closes instead if what the handshake agreed on is already outdated; the dialer then retries.
+   * Closes instead if an end has no instance number yet, or if what the handshake agreed on is
+   * already outdated; the dialer then retries.
    */
   final void completeHandshake() throws Handshake.RefusedException {
     Map<String, Long> previousNumbers = network.getInstances().getNumbers();
@@ -129,7 +130,7 @@ abstract sealed class NettyConnection extends ChannelInboundHandlerAdapter
     if (!previousNumbers.equals(network.getInstances().getNumbers())) {
       network.closeOutdatedConnections();
     }
-    if (handshake.isOutdated()) {
+    if (handshake.hasUnconfirmedEnd() || handshake.isOutdated()) {
       close();
       return;
     }

@@ -3,6 +3,7 @@ package io.cellgate.transport.netty;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.runtime.CoalescedTimer;
 import io.cellgate.transport.Connection;
 import io.cellgate.transport.Network;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +52,7 @@ public final class NettyNetwork implements Network {
   private final Map<Service, Function<Connection, Connection.Handler>> acceptors =
       new EnumMap<>(Service.class);
   private final Set<NettyConnection> connections = new LinkedHashSet<>();
+  private final Set<String> probedPeerIds = new HashSet<>();
   private final Queue<NettyConnection> unflushedConnections = new ArrayDeque<>();
   private final Runnable flushTask = this::flushConnections;
   private final byte[] readBuffer = new byte[READ_BUFFER_BYTES];
@@ -100,6 +103,29 @@ public final class NettyNetwork implements Network {
     connections.add(connection);
     connection.start();
     return connection;
+  }
+
+  /** Runs one handshake with the address of {@code peerId}, which confirms it to its listener. */
+  void probeAddress(String peerId) {
+    if (!probedPeerIds.add(peerId)) {
+      return;
+    }
+    ClientConnection connection =
+        new ClientConnection(
+            this,
+            peerId,
+            Service.ADMIN,
+            new Connection.Handler() {
+              @Override
+              public void onMessage(ByteReader message) {}
+
+              @Override
+              public void onClose() {
+                probedPeerIds.remove(peerId);
+              }
+            });
+    connections.add(connection);
+    connection.startProbe();
   }
 
   NettyEventLoop getLoop() {

@@ -25,6 +25,9 @@ final class ServerConnection extends NettyConnection {
   void onHandshakeFrame(ByteReader frame) throws Handshake.RefusedException {
     if (hello != null) {
       handshake.verifyProof(frame);
+      if (handshake.isPeerUnconfirmed()) {
+        network.probeAddress(hello.clientId());
+      }
       completeHandshake();
       if (!isClosed()) {
         setHandler(requireNonNull(network.findAcceptor(hello.service())).apply(this));
