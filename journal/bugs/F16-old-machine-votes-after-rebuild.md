@@ -17,3 +17,5 @@ Three designs were rejected on paper:
 
 Cost: after a reboot or a rebuild of a node, each node that shares a shard with it writes one small file on its event loop and reopens its replication connections, which restarts a state transfer.
 A node that cannot write that file stays disconnected until it can. A clone of a running machine, with its memory, has the same number and is not detected.
+
+The first version caused F25 and F28. F26 is a case that it cannot cover.
