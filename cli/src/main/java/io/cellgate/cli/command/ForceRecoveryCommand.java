@@ -178,7 +178,7 @@ final class ForceRecoveryCommand extends ClusterSubcommand {
           - the promise of position tokens issued for those writes.
         If the stopped nodes can return, start them instead: all five replicas recover by themselves while at most two disks are empty.
         If they return after the recovery, their replicas of these shards discard those writes.
-        First power off the machine of every replica that is down, and the old machine of every node that was rebuilt or replaced; keep the old machines off for good.
+        First stop every node that is down, or power off its machine. Do the same, for good, with the old machine of every node that was rebuilt or replaced.
         Three of them that are only hung or cut off can form a second quorum, whose acknowledged writes are lost.
         """);
   }

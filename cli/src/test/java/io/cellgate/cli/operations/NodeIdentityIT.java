@@ -209,7 +209,9 @@ class NodeIdentityIT {
     Path logFile = new DataDirectory(nodeConfig, dialerId).getLogFile();
     Waiting.waitUntil(
         logFile + " reports that no peer has connected",
-        () -> Files.readString(logFile).contains("No peer has connected") || memberLauncher.findPids(dialerIds).isEmpty());
+        () ->
+            Files.readString(logFile).contains("No peer has connected")
+                || memberLauncher.findPids(dialerIds).isEmpty());
   }
 
   private CommandResult replaceNode(String host) {
