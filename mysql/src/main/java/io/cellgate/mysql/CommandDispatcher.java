@@ -31,6 +31,7 @@ final class CommandDispatcher {
   private final ResponseWriter responses;
   private final StatementTable statements;
   private @Nullable Cursor fetchedCursor;
+  private boolean isStatementCommand;
 
   CommandDispatcher(MysqlConnection connection, ResponseWriter responses, ServerSettings settings) {
     this.connection = connection;
@@ -42,6 +43,7 @@ final class CommandDispatcher {
     CommandHandler handler = connection.getHandler();
     PayloadReader reader = new PayloadReader(payload);
     int command = reader.readByte();
+    isStatementCommand = command == QUERY || command == STMT_EXECUTE || command == STMT_FETCH;
     responses.beginCommand(command == STMT_EXECUTE || command == STMT_FETCH);
     switch (command) {
       case QUERY -> handler.executeQuery(payload, 1);
@@ -77,6 +79,10 @@ final class CommandDispatcher {
       }
       default -> throw ProtocolError.UNKNOWN_COMMAND.toException("Unknown command " + command);
     }
+  }
+
+  boolean isStatementCommand() {
+    return isStatementCommand;
   }
 
   void resumeFetch() {

@@ -276,6 +276,11 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
     return isDumpProgram && libraryName.equals("libmariadb");
   }
 
+  /** Returns whether the current command executes a statement or fetches its rows. */
+  public boolean isStatementCommand() {
+    return dispatcher.isStatementCommand();
+  }
+
   /** Returns whether the driver sends all statements of a batch before it reads any response. */
   public boolean pipelinesBatches() {
     return libraryName.equals("MariaDB Connector/J");

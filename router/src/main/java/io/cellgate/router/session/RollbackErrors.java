@@ -53,14 +53,17 @@ final class RollbackErrors {
    * Returns the error that the client receives for {@code error}. SQLSTATE class 40 tells it that
    * the whole transaction was rolled back and can run again, so this method makes that true.
    *
-   * @param statement the one that failed, or null for a command that runs none, such as PREPARE
+   * @param statement the one that failed, or null if it is not parsed yet or has ended, or if the
+   *     command runs none, such as PREPARE
    */
   DatabaseException reportFailure(DatabaseException error, @Nullable Statement statement) {
     TransactionState transaction = state.transaction;
     boolean isCommitted = hasUnreportedCommit;
     hasUnreportedCommit = false;
     boolean wasOpen = transaction.isOpen();
-    if (!error.isRollback() || statement == null || isAuxiliary(statement)) {
+    boolean keepsTransaction =
+        statement == null ? !state.connection.isStatementCommand() : isAuxiliary(statement);
+    if (!error.isRollback() || keepsTransaction) {
       transaction.endAfterFailure(false);
       return wasOpen && error.isRollback() ? error.withSqlState("HY000") : error;
     }
@@ -74,6 +77,10 @@ final class RollbackErrors {
       unacknowledgedRollback = null;
     } else if (isReadWrite && unacknowledgedRollback == null) {
       unacknowledgedRollback = error;
+    }
+    if (statement == null) {
+      // It may be a driver's own query or a cursor, whose error the driver discards.
+      repeatLastRollback();
     }
     if (isCommitted) {
       return ClusterError.FAILED_AFTER_COMMIT.toException(

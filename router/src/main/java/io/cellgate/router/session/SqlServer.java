@@ -118,6 +118,10 @@ public final class SqlServer implements AutoCloseable {
     return isAccepted;
   }
 
+  ServerState getState() {
+    return server;
+  }
+
   /** Stops listening and closes every connection. Blocks, so it is not for an event loop. */
   @Override
   public void close() {

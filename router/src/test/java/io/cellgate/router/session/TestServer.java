@@ -60,6 +60,10 @@ final class TestServer implements AutoCloseable {
         .getPort();
   }
 
+  ServerState getFirstState() {
+    return routers.getFirst().getState();
+  }
+
   int getFirstPort() {
     return firstPort;
   }
