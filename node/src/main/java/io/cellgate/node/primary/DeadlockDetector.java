@@ -12,15 +12,23 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.SplittableRandom;
 
 /**
  * Edge-chasing deadlock detection. A probe follows this shard's wait-for edges without a message,
  * and reaches other shards through each blocker's router. The youngest transaction of a cycle is
  * rolled back, whichever member's probe finds it.
+ *
+ * <p>After its first hops, a probe stops at a transaction whose pseudorandom priority is above its
+ * initiator's (Chang and Roberts). A chain of n waiters thus costs n log n steps instead of n², and
+ * the member with the highest priority still finds a cycle of any length with its next probe.
  */
 final class DeadlockDetector {
   /** A probe visits a transaction once in this time, or it would multiply in others' cycles. */
   private static final long VISIT_RETENTION_NANOS = SECONDS.toNanos(1);
+
+  /** Cycles that are no longer than this are found by any member's probe, and so at once. */
+  private static final int INITIAL_HOPS = 8;
 
   private record Visit(long probeId, TransactionId transactionId) {}
 
@@ -38,12 +46,12 @@ final class DeadlockDetector {
 
   /** Searches for a cycle through {@code waiter}, which waits for a lock here. */
   void startProbe(OpenTransaction waiter) {
-    followEdges(waiter, createProbe(waiter.owner.id));
+    followEdges(waiter, createProbe(waiter.owner.id, INITIAL_HOPS));
   }
 
   /** Searches for a cycle through {@code holder}, which got a lock and may wait on other shards. */
   void startRemoteProbe(OpenTransaction holder) {
-    sendToRouter(holder, createProbe(holder.owner.id));
+    sendToRouter(holder, createProbe(holder.owner.id, INITIAL_HOPS));
   }
 
   /** Passes {@code probe} to all that {@code transaction} waits for here, directly or not. */
@@ -76,12 +84,20 @@ final class DeadlockDetector {
         return false;
       }
       // This node cannot address the victim, so the cycle is followed again on its behalf.
-      probe = createProbe(probe.youngest()).forwardTo(blocker.owner.id);
+      probe = createProbe(probe.youngest(), Integer.MAX_VALUE).forwardTo(blocker.owner.id);
+    } else if (probe.remainingHops() == 0
+        && computePriority(blocker.owner.id) > computePriority(probe.initiator())) {
+      return true;
     }
     if (addStep(steps, blocker, probe)) {
       sendToRouter(blocker, probe);
     }
     return true;
+  }
+
+  /** Equal on all nodes, and independent of age, because chains often form in order of age. */
+  private static long computePriority(TransactionId id) {
+    return new SplittableRandom(id.position() ^ id.nonce()).nextLong();
   }
 
   private void abortVictim(OpenTransaction victim, DeadlockProbe probe) {
@@ -115,9 +131,14 @@ final class DeadlockDetector {
     }
   }
 
-  private DeadlockProbe createProbe(TransactionId initiator) {
+  private DeadlockProbe createProbe(TransactionId initiator, int remainingHops) {
     return new DeadlockProbe(
-        context.loop().getRandom().nextLong(), initiator, initiator, initiator, false);
+        context.loop().getRandom().nextLong(),
+        initiator,
+        initiator,
+        initiator,
+        remainingHops,
+        false);
   }
 
   /** An overflow would end all transactions of the connection, and waiters repeat their probes. */

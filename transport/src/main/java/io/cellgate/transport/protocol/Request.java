@@ -565,12 +565,14 @@ public sealed interface Request extends Message {
    * probe that returns to its initiator proves a deadlock. Not answered.
    *
    * @param youngest of the transactions on the path so far
+   * @param remainingHops how many more transactions the probe passes whatever their priority
    */
   record DeadlockProbe(
       long id,
       TransactionId initiator,
       TransactionId youngest,
       TransactionId holder,
+      int remainingHops,
       boolean hasFoundCycle)
       implements ForPrimary {
     public static final String ERROR_MESSAGE =
@@ -580,7 +582,13 @@ public sealed interface Request extends Message {
 
     public DeadlockProbe forwardTo(TransactionId blocker) {
       TransactionId younger = blocker.compareTo(youngest) > 0 ? blocker : youngest;
-      return new DeadlockProbe(id, initiator, younger, blocker, blocker.equals(initiator));
+      return new DeadlockProbe(
+          id,
+          initiator,
+          younger,
+          blocker,
+          Math.max(0, remainingHops - 1),
+          blocker.equals(initiator));
     }
 
     @Override
@@ -588,7 +596,7 @@ public sealed interface Request extends Message {
       initiator.writeTo(writer.writeByte(TAG).writeLong(id));
       youngest.writeTo(writer);
       holder.writeTo(writer);
-      writer.writeBoolean(hasFoundCycle);
+      writer.writeInt(remainingHops).writeBoolean(hasFoundCycle);
     }
 
     private static DeadlockProbe readFields(ByteReader reader) {
@@ -597,6 +605,7 @@ public sealed interface Request extends Message {
           TransactionId.readFrom(reader),
           TransactionId.readFrom(reader),
           TransactionId.readFrom(reader),
+          reader.readInt(),
           reader.readBoolean());
     }
   }
