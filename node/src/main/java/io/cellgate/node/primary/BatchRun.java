@@ -100,10 +100,12 @@ final class BatchRun {
     stopWaiting();
     transaction.releaseUnclaimedKeys(term.getLocks());
     // The router unlocks the ranges only if it has asked for them.
-    if (transaction.blocksInserts && !request.statement().locksRanges()) {
+    if ((transaction.blocksInserts || transaction.locksCheckedRows)
+        && !request.statement().locksRanges()) {
       term.getLocks().releaseRanges(transaction.owner, 0, KeyRange.ALL_KEYS);
     }
     transaction.blocksInserts = false;
+    transaction.locksCheckedRows = false;
     transaction.running = null;
   }
 
@@ -139,6 +141,9 @@ final class BatchRun {
     LockTable locks = term.getLocks();
     if (++lockWaitCount <= MAX_WAITS_WITH_RELEASE) {
       transaction.releaseUnclaimedKeys(locks);
+    } else {
+      transaction.locksCheckedRows =
+          request.statement().isolation() == IsolationLevel.READ_COMMITTED;
     }
     if (lock.checksGap() && ++gapWaitCount >= MAX_GAP_WAITS) {
       transaction.blocksInserts = request.statement().isolation() == IsolationLevel.READ_COMMITTED;

@@ -100,6 +100,9 @@ final class CurrentReader implements LockingReader {
     }
     if (!locksRanges || (value != null && mode == LockMode.GAP)) {
       coverVersion(key);
+      if (value != null) {
+        lockCheckedRange(KeyRange.ofKey(key), locking);
+      }
     } else if (value == null) {
       coverRange(KeyRange.ofKey(key), locking.toGapLocking());
     } else {
@@ -224,12 +227,23 @@ final class CurrentReader implements LockingReader {
       // It may miss any row that it does not lock, so it need not wait for their writes to commit.
       return;
     }
+    lockCheckedRange(range, locking);
     commits.getUnapplied().findNewestDecided(range, false).forEach(this::coverUnapplied);
     for (VersionChain chain : versions.findChainsAbove(range, transaction.snapshot)) {
       requireSnapshot(chain.getNewest().commitPosition());
     }
     if (locksRanges && locks.grant(new RangeLock(range, locking.mode()), transaction.owner)) {
       coverPreviousHolders();
+    }
+  }
+
+  /**
+   * Keeps writers out of {@code range} until a starved batch ends, so that its next run gets at
+   * least as far. The result does not rely on this lock. Other wait policies can pass locked rows.
+   */
+  private void lockCheckedRange(KeyRange range, Locking locking) {
+    if (transaction.locksCheckedRows && !locksRanges && locking.waitPolicy() == WaitPolicy.WAIT) {
+      locks.grant(new RangeLock(range, locking.mode()), transaction.owner);
     }
   }
 

@@ -70,6 +70,9 @@ final class OpenTransaction {
   /** Whether each scan of the running batch first closes its whole range to new keys. */
   boolean blocksInserts;
 
+  /** Whether the running batch locks the rows that it has checked, matching or not. */
+  boolean locksCheckedRows;
+
   private final List<Batched<Undo>> undoLog = new ArrayList<>();
   private final List<Batched<KeyRange>> discardedRanges = new ArrayList<>();
   private final List<ScanLock> scanLocks = new ArrayList<>(0);

@@ -33,6 +33,12 @@ public final class CounterProgram implements ShardProgram {
     INCREMENT,
     SUM_SEMI_CONSISTENT,
 
+    /** Counts the counters in a locking scan whose condition matches none of them. */
+    SCAN_WITHOUT_MATCH,
+
+    /** Like {@link #SCAN_WITHOUT_MATCH}, with a point read of each counter below the argument. */
+    GET_WITHOUT_MATCH,
+
     /** Stores {@link #LARGE_VALUE_BYTES} under a key that no sum reads. */
     PUT_LARGE;
 
@@ -58,7 +64,8 @@ public final class CounterProgram implements ShardProgram {
       ShardView view, byte[] arguments, byte @Nullable [] continuation, ByteWriter output) {
     ByteReader reader = new ByteReader(arguments);
     Action action = reader.readEnum(Action.values());
-    byte[] key = new ByteWriter().writeByte(KEY_PREFIX).writeInt(reader.readInt()).toByteArray();
+    int counter = reader.readInt();
+    byte[] key = createKey(counter);
     output.writeInt(
         switch (action) {
           case SUM -> sumCounters(view, null);
@@ -67,6 +74,8 @@ public final class CounterProgram implements ShardProgram {
           case SUM_SEMI_CONSISTENT ->
               sumCounters(
                   view, new Locking(LockMode.EXCLUSIVE, Locking.WaitPolicy.WAIT_IF_MATCHING));
+          case SCAN_WITHOUT_MATCH -> countScannedCounters(view);
+          case GET_WITHOUT_MATCH -> countCountersBelow(view, counter);
           case GET_FOR_SHARE ->
               lockCounter(
                   view, key, view.getLockingReader().get(key, Locking.SHARED), Locking.SHARED);
@@ -83,6 +92,30 @@ public final class CounterProgram implements ShardProgram {
           }
         });
     return null;
+  }
+
+  private static byte[] createKey(int counter) {
+    return new ByteWriter().writeByte(KEY_PREFIX).writeInt(counter).toByteArray();
+  }
+
+  private static int countScannedCounters(ShardView view) {
+    int count = 0;
+    try (Cursor cursor = view.getLockingReader().scan(ALL_COUNTERS, false, Locking.EXCLUSIVE)) {
+      while (cursor.advance()) {
+        count++;
+      }
+    }
+    return count;
+  }
+
+  private static int countCountersBelow(ShardView view, int endCounter) {
+    int count = 0;
+    for (int counter = 0; counter < endCounter; counter++) {
+      if (view.getLockingReader().get(createKey(counter), Locking.EXCLUSIVE) != null) {
+        count++;
+      }
+    }
+    return count;
   }
 
   private static int sumCounters(ShardView view, @Nullable Locking locking) {
