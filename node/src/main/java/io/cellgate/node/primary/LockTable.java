@@ -85,13 +85,7 @@ final class LockTable {
     if (request.conflictsWithKeyLock(LockMode.SHARED)) {
       holders.addAll(sharedHolders.getOrDefault(request.key(), Set.of()));
     }
-    ranges
-        .getHolders(request.key())
-        .forEach((holder, mode) -> {
-          if (request.conflictsWithRangeLock(mode)) {
-            holders.add(holder);
-          }
-        });
+    holders.addAll(ranges.getHolders(request.key(), request::conflictsWithRangeLock).keySet());
     holders.removeIf(holder -> !isOtherActiveOwner(holder, owner));
     return holders;
   }
@@ -101,7 +95,7 @@ final class LockTable {
   }
 
   private boolean isHolder(byte[] key, LockOwner owner) {
-    return hasKeyLock(key, owner) || ranges.getHolders(key).containsKey(owner);
+    return hasKeyLock(key, owner) || ranges.isHeld(owner, new RangeLock(KeyRange.ofKey(key), LockMode.GAP));
   }
 
   boolean hasKeyLock(byte[] key, LockOwner owner) {

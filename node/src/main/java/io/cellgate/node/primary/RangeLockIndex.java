@@ -8,12 +8,14 @@ import io.cellgate.node.primary.IntervalTree.Entry;
 import io.cellgate.node.state.RangeLock;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * Finds the range locks on a key. Each owner's locks are cut into disjoint segments of its
@@ -22,19 +24,24 @@ import java.util.TreeMap;
 final class RangeLockIndex {
   private record Holder(LockOwner owner, LockMode mode) {}
 
-  private final IntervalTree<Holder> segments = new IntervalTree<>();
+  /** One tree for each mode, so that a scanned row costs nothing per compatible holder. */
+  private final Map<LockMode, IntervalTree<Holder>> segmentsByMode = new EnumMap<>(LockMode.class);
 
-  /** The entries of {@link #segments}, by owner and start. */
+  /** The entries of {@link #segmentsByMode}, by owner and start. */
   private final Map<LockOwner, NavigableMap<byte[], Entry<Holder>>> segmentsByOwner =
       new HashMap<>();
 
-  /** Returns the strongest mode in which each owner holds {@code key}. */
-  Map<LockOwner, LockMode> getHolders(byte[] key) {
-    if (segments.getSize() == 0) {
+  /** Returns the strongest mode in which each owner holds {@code key}, if it passes {@code modeFilter}. */
+  Map<LockOwner, LockMode> getHolders(byte[] key, Predicate<LockMode> modeFilter) {
+    if (segmentsByOwner.isEmpty()) {
       return Map.of();
     }
     Map<LockOwner, LockMode> holders = new LinkedHashMap<>();
-    segments.visitContaining(key, holder -> holders.put(holder.owner(), holder.mode()));
+    segmentsByMode.forEach((mode, segments) -> {
+      if (modeFilter.test(mode)) {
+        segments.visitContaining(key, holder -> holders.put(holder.owner(), mode));
+      }
+    });
     return holders;
   }
 
@@ -68,7 +75,15 @@ final class RangeLockIndex {
   }
 
   int getSegmentCount() {
-    return segments.getSize();
+    int count = 0;
+    for (IntervalTree<Holder> segments : segmentsByMode.values()) {
+      count += segments.getSize();
+    }
+    return count;
+  }
+
+  private IntervalTree<Holder> getSegments(LockMode mode) {
+    return segmentsByMode.computeIfAbsent(mode, _ -> new IntervalTree<>());
   }
 
   private Collection<Entry<Holder>> findOverlapping(LockOwner owner, KeyRange range) {
@@ -85,12 +100,12 @@ final class RangeLockIndex {
     if (!range.isEmpty()) {
       segmentsByOwner
           .computeIfAbsent(holder.owner(), _ -> new TreeMap<>(KEY_ORDER))
-          .put(range.start(), segments.add(range, holder));
+          .put(range.start(), getSegments(holder.mode()).add(range, holder));
     }
   }
 
   private void removeOverlap(Entry<Holder> segment, KeyRange range) {
-    segments.remove(segment);
+    getSegments(segment.value.mode()).remove(segment);
     segmentsByOwner.computeIfPresent(
         segment.value.owner(),
         (_, owned) -> {

@@ -119,7 +119,7 @@ class LockTableTest {
         assertThat(index.isHeld(owner, lock)).isFalse();
       }
       for (int key = 0; key < 20; key++) {
-        assertThat(index.getHolders(encodeKey(key))).isEqualTo(expected.get(key));
+        assertThat(index.getHolders(encodeKey(key), _ -> true)).isEqualTo(expected.get(key));
       }
     }
     owners.forEach(owner -> index.remove(owner, KeyRange.ALL_KEYS));
