@@ -95,7 +95,8 @@ final class LockTable {
   }
 
   private boolean isHolder(byte[] key, LockOwner owner) {
-    return hasKeyLock(key, owner) || ranges.isHeld(owner, new RangeLock(KeyRange.ofKey(key), LockMode.GAP));
+    return hasKeyLock(key, owner)
+        || ranges.isHeld(owner, new RangeLock(KeyRange.ofKey(key), LockMode.GAP));
   }
 
   boolean hasKeyLock(byte[] key, LockOwner owner) {

@@ -31,7 +31,10 @@ final class RangeLockIndex {
   private final Map<LockOwner, NavigableMap<byte[], Entry<Holder>>> segmentsByOwner =
       new HashMap<>();
 
-  /** Returns the strongest mode in which each owner holds {@code key}, if it passes {@code modeFilter}. */
+  /**
+   * Returns the strongest mode in which each owner holds {@code key}, if it passes {@code
+   * modeFilter}.
+   */
   Map<LockOwner, LockMode> getHolders(byte[] key, Predicate<LockMode> modeFilter) {
     if (segmentsByOwner.isEmpty()) {
       return Map.of();
