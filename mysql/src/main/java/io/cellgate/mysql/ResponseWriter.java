@@ -102,6 +102,12 @@ public final class ResponseWriter {
     }
   }
 
+  /** Writes a short row of a text result with one column, even if the output budget is full. */
+  public void writeUnbudgetedRow(byte[] row) {
+    packets.beginPacket().writeBytes(row);
+    packets.endPacket();
+  }
+
   public void endResultSet() {
     endResultSet(0);
   }

@@ -8,6 +8,8 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -231,6 +233,23 @@ public final class VersionStore {
       }
     }
     return new SnapshotView(engine.createSnapshot(), new SortedWrites(overlay));
+  }
+
+  /**
+   * Like {@link #retain}, for a cut whose entries have all been evicted. Only later RESOLVEs can
+   * belong to it, so this visits each change and not each key.
+   */
+  public SnapshotView retainEvicted(long position) {
+    NavigableMap<byte[], Write> overlay = new TreeMap<>(KeyRange.KEY_ORDER);
+    for (Change change : changes) {
+      // The versions of an entry are those of one transaction.
+      List<Version> versions = change.versions();
+      if (!versions.isEmpty() && versions.getFirst().commitPosition() <= position) {
+        versions.forEach(version -> overlay.put(version.write().key(), version.write()));
+      }
+    }
+    return new SnapshotView(
+        engine.createSnapshot(), new SortedWrites(List.copyOf(overlay.values())));
   }
 
   /**

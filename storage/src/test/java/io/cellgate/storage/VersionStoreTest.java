@@ -2,8 +2,10 @@ package io.cellgate.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.KeyRange;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -89,6 +91,36 @@ class VersionStoreTest {
     snapshotsByPosition.forEach((cut, view) ->
         assertThat(readAll(view.scan(new KeyRange(toBytes(0), toBytes(KEY_COUNT)), false)))
             .containsExactlyEntriesOf(statesByPosition.get(cut)));
+  }
+
+  @Test
+  void evictedCutHasLateResolvesAndCostsNoVisitOfOtherKeys() {
+    VersionStore store = new VersionStore(new MemoryEngine(), 0, 0, new RowCache(1 << 10));
+    List<Version> later = new ArrayList<>();
+    for (int key = 0; key < 100_000; key++) {
+      later.add(
+          new Version(
+              new Write(new ByteWriter().writeByte(9).writeInt(key).toByteArray(), toBytes(0)),
+              11,
+              11));
+    }
+    store.add(new VersionStore.Change(1, 1, 11, later, List.of(), List.of()));
+    Version resolved = new Version(new Write(toBytes(1), toBytes(7)), 10, 8);
+    store.add(new VersionStore.Change(1, 2, 12, List.of(resolved), List.of(), List.of()));
+
+    assertThat(readAll(store.retainEvicted(10).scan(KeyRange.ALL_KEYS, false)))
+        .isEqualTo(Map.of(1, 7));
+    assertThat(store.retainEvicted(9).getOverlay()).isEmpty();
+    assertThat(measureCpuNanos(100, () -> store.retainEvicted(10)))
+        .isLessThan(measureCpuNanos(100, () -> store.retain(10)) / 4);
+  }
+
+  private static long measureCpuNanos(int count, Runnable action) {
+    long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    for (int index = 0; index < count; index++) {
+      action.run();
+    }
+    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos;
   }
 
   private static Map<Integer, Integer> readAll(Cursor cursor) {

@@ -119,8 +119,7 @@ public final class RetainedSnapshots {
         if (versions.hasChangeThrough(cut.position)) {
           limit = Math.min(limit, cut.position);
         } else {
-          // The overlay has only the commits at or below the cut whose RESOLVE is above it.
-          cut.view = versions.retain(cut.position);
+          cut.view = versions.retainEvicted(cut.position);
         }
       }
     }

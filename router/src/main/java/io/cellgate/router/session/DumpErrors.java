@@ -58,7 +58,7 @@ final class DumpErrors {
             .writeByte(PLACEHOLDER_NAME.length)
             .writeRaw(PLACEHOLDER_NAME)
             .toByteArray();
-    responses.writeRow(TABLE_COLUMNS, row, 0, row.length);
+    responses.writeUnbudgetedRow(row);
     responses.endResultSet();
   }
 

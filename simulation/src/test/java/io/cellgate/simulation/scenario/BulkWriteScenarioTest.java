@@ -8,7 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cellgate.node.NodeLimits;
 import io.cellgate.simulation.cluster.ClusterConfig;
 import io.cellgate.simulation.workload.CounterProgram;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A primary admits bulk writes only as fast as it replicates them. */
 @OneReplicaPerNode
@@ -26,12 +29,7 @@ final class BulkWriteScenarioTest extends Scenario {
 
   @Test
   void bulkWriteWaitsForUnappliedEntriesAndSmallWriteDoesNot() {
-    ScriptedTransaction backlog = begin();
-    for (int key = 0; key < BACKLOG_BYTES / CounterProgram.LARGE_VALUE_BYTES; key++) {
-      assertThat(backlog.run(PUT_LARGE, key, 0)).isEqualTo("0");
-    }
-    backlog.startCommit();
-    runForMillis(5);
+    ScriptedTransaction backlog = startBacklog();
 
     ScriptedTransaction small = begin();
     assertThat(small.run(INCREMENT, 0, 0)).isEqualTo("0");
@@ -43,6 +41,41 @@ final class BulkWriteScenarioTest extends Scenario {
     assertThat(backlog.await()).isEqualTo(ScriptedTransaction.COMMITTED);
     assertThat(small.commit()).isEqualTo(ScriptedTransaction.COMMITTED);
     assertThat(bulk.commit()).isEqualTo(ScriptedTransaction.COMMITTED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F47: writes that wait for memory poll for it, in no order",
+      withExceptions = AssertionError.class)
+  void waitingWritesAreAdmittedOldestFirst() {
+    startBacklog();
+    List<ScriptedTransaction> waiters = new ArrayList<>();
+    for (int index = 0; index < 10; index++) {
+      waiters.add(begin().start(PUT_LARGE, 100 + index, 0));
+      runForMillis(3);
+    }
+    List<Integer> finishOrder = new ArrayList<>();
+    for (int millis = 0; millis < 2000; millis++) {
+      runForMillis(1);
+      for (int index = 0; index < waiters.size(); index++) {
+        if (waiters.get(index).isFinished() && !finishOrder.contains(index)) {
+          finishOrder.add(index);
+        }
+      }
+    }
+    waiters.forEach(ScriptedTransaction::close);
+
+    assertThat(finishOrder).isSorted();
+  }
+
+  private ScriptedTransaction startBacklog() {
+    ScriptedTransaction backlog = begin();
+    for (int key = 0; key < BACKLOG_BYTES / CounterProgram.LARGE_VALUE_BYTES; key++) {
+      assertThat(backlog.run(PUT_LARGE, key, 0)).isEqualTo("0");
+    }
+    backlog.startCommit();
+    runForMillis(5);
+    return backlog;
   }
 
   private long getHistoryBytes() {

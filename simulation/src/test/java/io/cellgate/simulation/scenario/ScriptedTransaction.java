@@ -76,6 +76,10 @@ final class ScriptedTransaction {
     return start(action, counter, shards).await();
   }
 
+  boolean isFinished() {
+    return result != null;
+  }
+
   String commit() {
     return startCommit().await();
   }
