@@ -67,13 +67,16 @@ final class RollbackErrors {
       transaction.endAfterFailure(false);
       return wasOpen && error.isRollback() ? error.withSqlState("HY000") : error;
     }
+    if (transaction.isLost() && removesSavepoint(statement)) {
+      // Frameworks discard this error while they handle another, so the next statement gets it too.
+      return error;
+    }
     boolean usesRows =
         !(statement instanceof SessionStatement || statement instanceof DdlStatement);
     boolean isReadWrite = (wasOpen || usesRows) && transaction.isReadWrite();
     transaction.endAfterFailure(true);
     lastRollback = wasOpen ? error : null;
-    // No driver discards the error of COMMIT, SET or DDL. BEGIN can be part of a batch.
-    if (!usesRows && !(statement instanceof SessionStatement.Begin)) {
+    if (isErrorAlwaysReported(statement)) {
       unacknowledgedRollback = null;
     } else if (isReadWrite && unacknowledgedRollback == null) {
       unacknowledgedRollback = error;
@@ -141,6 +144,20 @@ final class RollbackErrors {
                   statement, (String) state.getSessionValue(SessionValue.DATABASE))
               || !CatalogChecks.dependsOnCatalog(statement);
     };
+  }
+
+  /** No driver discards the error of these statements. BEGIN can be part of a batch. */
+  private static boolean isErrorAlwaysReported(@Nullable Statement statement) {
+    return statement instanceof SessionStatement.Commit
+        || statement instanceof SessionStatement.SetVariables
+        || statement instanceof SessionStatement.LockTables
+        || statement instanceof SessionStatement.UnlockTables
+        || statement instanceof DdlStatement;
+  }
+
+  private static boolean removesSavepoint(@Nullable Statement statement) {
+    return statement instanceof SessionStatement.RollbackToSavepoint
+        || statement instanceof SessionStatement.ReleaseSavepoint;
   }
 
   /** Returns {@code error} as 1213, the only one of its class at which Connector/J ends a batch. */

@@ -1,0 +1,49 @@
+package io.cellgate.router.session;
+
+import static io.cellgate.router.session.Sql.assertFails;
+import static io.cellgate.router.session.Sql.execute;
+import static io.cellgate.router.session.Sql.queryRow;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellgate.core.error.ClusterError;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Frameworks discard the errors of savepoint statements, so these acknowledge no rollback. */
+class SavepointAfterRollbackTest extends SessionFixture {
+  @ParameterizedTest
+  @CsvSource({
+    "SET autocommit = 0, ROLLBACK TO SAVEPOINT nested",
+    "SET autocommit = 0, RELEASE SAVEPOINT nested",
+    "BEGIN, ROLLBACK TO SAVEPOINT nested",
+    "BEGIN, RELEASE SAVEPOINT nested"
+  })
+  void writeFailsAfterFailedCleanup(String begin, String cleanup) throws SQLException {
+    rollBackAndKillQuery(begin);
+    assertFails(connection, cleanup, 1213);
+    assertFails(connection, INCREMENT, 1213);
+    assertFails(connection, "COMMIT", 1213);
+
+    execute(connection, "BEGIN", INCREMENT, "COMMIT");
+    assertThat(queryRow(connection, TOTAL)).isEqualTo("61");
+  }
+
+  @Test
+  void commitFailsAfterFailedSavepoint() throws SQLException {
+    rollBackAndKillQuery("SET autocommit = 0");
+    assertFails(connection, "SAVEPOINT second", 1213);
+    execute(connection, INCREMENT);
+    assertFails(connection, "COMMIT", 1213);
+    assertThat(queryRow(connection, TOTAL)).isEqualTo("60");
+  }
+
+  private void rollBackAndKillQuery(String begin) throws SQLException {
+    String kill = "KILL QUERY " + queryRow(connection, "SELECT CONNECTION_ID()");
+    execute(connection, begin, INCREMENT, "SAVEPOINT nested");
+    cluster.failures.add(ClusterError.CONFLICT);
+    assertFails(connection, INCREMENT, 1213);
+    execute(server.connect(), kill);
+  }
+}
