@@ -75,15 +75,21 @@ class TableDefinitionIT {
     assertSameLimit(65_535, length -> ALL_COLUMNS + ", z VARBINARY(" + length + ")");
   }
 
+  /** InnoDB's limit on records depends on its settings, so it does not apply here. */
   @ParameterizedTest
   @ValueSource(strings = {"", ", id INT PRIMARY KEY", ", id VARCHAR(100) PRIMARY KEY"})
-  void recordSizeLimitIsMySqls(String primaryKey) {
+  void largeRecordLoadsWithoutInnodbStrictMode(String primaryKey) {
     String wideColumns =
         IntStream.range(0, 184)
             .mapToObj(index -> ", wide" + index + " VARCHAR(50)")
             .collect(Collectors.joining());
-    assertSameLimit(
-        255, length -> ALL_COLUMNS + primaryKey + wideColumns + ", z BINARY(" + length + ")");
+    assertThat(createTable(cellgate, ALL_COLUMNS + primaryKey + wideColumns + ", z BINARY(255)")).isZero();
+    String definition = cellgate.requireSuccess("SHOW CREATE TABLE t").rows().getFirst().getLast();
+    cellgate.requireSuccess("DROP TABLE t");
+    cellgate.requireSuccess(definition);
+    assertThat(mysql.query(definition).errorCode()).isEqualTo(1118);
+    mysql.requireSuccess("SET innodb_strict_mode = OFF");
+    mysql.requireSuccess(definition);
   }
 
   @Test

@@ -268,9 +268,11 @@ final class StatementDispatcher {
           new AutoIncrementStatements(state, responder)
               .completeReset(statement, database, responder::sendOk);
         };
+    // A dump file turns the key checks off, and can have the larger tables of an earlier release.
+    boolean checksTableSizes = !state.getSettings().hasKeyChecksOff();
     runningDdl =
         new DdlExecutor(state.loop.cluster, state.loop.loop, state.server.catalogs)
-            .execute(statement, database, state.getUser(), responder.continueWith(respond));
+            .execute(statement, database, state.getUser(), checksTableSizes, responder.continueWith(respond));
   }
 
   /** A dump file locks each table only to load it faster. Other callers need real exclusion. */

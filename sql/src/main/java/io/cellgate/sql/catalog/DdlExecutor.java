@@ -59,10 +59,20 @@ public final class DdlExecutor {
       @Nullable String currentDatabase,
       String currentUser,
       Callback<Long> callback) {
+    return execute(statement, currentDatabase, currentUser, true, callback);
+  }
+
+  /** Unless {@code checksTableSizes}, CREATE TABLE accepts rows and keys above MySQL's limits. */
+  public Cancellable execute(
+      DdlStatement statement,
+      @Nullable String currentDatabase,
+      String currentUser,
+      boolean checksTableSizes,
+      Callback<Long> callback) {
     DdlOperation operation = new DdlOperation(cluster, loop);
     LocalDateTime statementTime = LocalDateTime.now(ZoneOffset.UTC);
     Function<CatalogEditor, StatementEditor> createEditor =
-        editor -> new StatementEditor(editor, currentDatabase, currentUser, statementTime);
+        editor -> new StatementEditor(editor, currentDatabase, currentUser, statementTime, checksTableSizes);
     Consumer<Commit<Optional<IndexBuild>>> onCommit =
         commit ->
             commit

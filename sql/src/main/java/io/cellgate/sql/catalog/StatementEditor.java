@@ -18,11 +18,15 @@ final class StatementEditor {
   private final AccountEditor accounts;
   private final LocalDateTime statementTime;
 
+  private final boolean checksTableSizes;
+
   StatementEditor(
       CatalogEditor editor,
       @Nullable String currentDatabase,
       String currentUser,
-      LocalDateTime statementTime) {
+      LocalDateTime statementTime,
+      boolean checksTableSizes) {
+    this.checksTableSizes = checksTableSizes;
     this.statementTime = statementTime;
     this.editor = editor;
     this.objects = editor.getObjects();
@@ -97,7 +101,9 @@ final class StatementEditor {
   private void createTable(DdlStatement.CreateTable create) {
     if (isCreatable(create.table(), create.ifNotExists())) {
       Database database = editor.getDatabase(resolveDatabase(create.table().database()));
-      editor.putTable(TableBuilder.createTable(editor.allocateTableId(), database, create));
+      TableBuilder builder = TableBuilder.createTable(editor.allocateTableId(), database, create);
+      builder.setChecksSizes(checksTableSizes);
+      editor.putTable(builder);
     }
   }
 

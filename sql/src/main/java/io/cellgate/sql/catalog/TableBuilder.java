@@ -42,6 +42,7 @@ final class TableBuilder {
   private long autoIncrementStart = 1;
   private boolean resetsAutoIncrement;
   private boolean hasDroppedKey;
+  private boolean checksSizes = true;
 
   /** Starts an alteration of {@code table}. */
   TableBuilder(CatalogTable table) {
@@ -253,11 +254,17 @@ final class TableBuilder {
     indexes.removeIf(selector);
   }
 
+  void setChecksSizes(boolean checksSizes) {
+    this.checksSizes = checksSizes;
+  }
+
   /** Validates the table. It gets {@code version} unless it is unchanged. */
   CatalogTable build(long version) {
     TableDefinition definition = createDefinition();
     TableRules.checkTable(definition);
-    TableSizeLimits.checkSizes(definition, template);
+    if (checksSizes) {
+      TableSizeLimits.checkSizes(definition, template);
+    }
     if (hasDroppedKey) {
       // Another statement's build can still fail, so its index is no substitute.
       TableRules.checkAutoIncrement(

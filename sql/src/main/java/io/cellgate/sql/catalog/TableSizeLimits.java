@@ -7,21 +7,11 @@ import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.SqlType;
 import io.cellgate.sql.type.TypeKind;
 import java.util.List;
-import java.util.function.ToIntFunction;
 
 /** MySQL's limits on the sizes of rows and keys. A dump of a larger table would not load there. */
 final class TableSizeLimits {
   private static final int MAX_ROW_BYTES = 65_535;
-  private static final int MAX_RECORD_BYTES = 8125;
   private static final int MAX_KEY_BYTES = 3072;
-
-  /** InnoDB's record header, transaction id and undo pointer. */
-  private static final int RECORD_OVERHEAD_BYTES = 18;
-
-  private static final int ROW_ID_BYTES = 6;
-
-  /** InnoDB can move a longer value of variable length out of its record. */
-  private static final int MAX_LOCAL_BYTES = 40;
 
   private static final int MAX_ONE_BYTE_LENGTH = 255;
   private static final int DIGITS_PER_WORD = 9;
@@ -29,16 +19,15 @@ final class TableSizeLimits {
   private TableSizeLimits() {}
 
   /**
-   * Earlier releases accepted larger tables, so only a size above that in {@code previous} fails.
+   * Earlier releases accepted larger tables, so only a limit that {@code previous} meets applies.
    */
   static void checkSizes(TableDefinition table, TableDefinition previous) {
-    checkRowSize(table, previous, TableSizeLimits::countRowBytes, MAX_ROW_BYTES);
-    checkRowSize(table, previous, TableSizeLimits::countRecordBytes, MAX_RECORD_BYTES);
+    checkRowSize(table, previous);
     for (IndexDefinition index : table.indexes()) {
       boolean isNew =
           previous.indexes().stream().noneMatch(other -> other.columns().equals(index.columns()));
       int keyBytes = countKeyBytes(table, index);
-      if (keyBytes > MAX_KEY_BYTES && (isNew || keyBytes > countKeyBytes(previous, index))) {
+      if (keyBytes > MAX_KEY_BYTES && (isNew || countKeyBytes(previous, index) <= MAX_KEY_BYTES)) {
         throw SqlError.KEY_TOO_LONG.toException(
             "Key '%s' has %d bytes; the maximum is %d"
                 .formatted(index.name(), keyBytes, MAX_KEY_BYTES));
@@ -52,17 +41,12 @@ final class TableSizeLimits {
     }
   }
 
-  private static void checkRowSize(
-      TableDefinition table,
-      TableDefinition previous,
-      ToIntFunction<TableDefinition> countBytes,
-      int maxBytes) {
-    int byteCount = countBytes.applyAsInt(table);
-    if (byteCount > maxBytes
-        && (previous.columns().isEmpty() || byteCount > countBytes.applyAsInt(previous))) {
+  private static void checkRowSize(TableDefinition table, TableDefinition previous) {
+    int byteCount = countRowBytes(table);
+    if (byteCount > MAX_ROW_BYTES && (previous.columns().isEmpty() || countRowBytes(previous) <= MAX_ROW_BYTES)) {
       throw SqlError.ROW_TOO_LARGE.toException(
           "Row size too large: table '%s' needs %d bytes, and the maximum is %d; change some columns to TEXT or BLOB"
-              .formatted(table.name(), byteCount, maxBytes));
+              .formatted(table.name(), byteCount, MAX_ROW_BYTES));
     }
   }
 
@@ -84,23 +68,6 @@ final class TableSizeLimits {
             .mapToInt(type ->
                 countLengthBytes(type) + (isLargeObject(type) ? Long.BYTES : countBytes(type)))
             .sum();
-  }
-
-  /** Returns the size of the largest record of InnoDB's clustered index, in the DYNAMIC format. */
-  private static int countRecordBytes(TableDefinition table) {
-    return RECORD_OVERHEAD_BYTES
-        + (RowIdColumn.getFirstVisibleColumn(table) > 0 ? ROW_ID_BYTES : 0)
-        + Math.ceilDiv(countNullableColumns(table), Byte.SIZE)
-        + getVisibleTypes(table).stream().mapToInt(TableSizeLimits::countLocalBytes).sum();
-  }
-
-  private static int countLocalBytes(SqlType type) {
-    int byteCount = countBytes(type);
-    boolean hasVariableLength =
-        byteCount == 0
-            || countLengthBytes(type) > 0
-            || (type.kind() == TypeKind.CHAR && type.collation().getMaxCharacterBytes() > 1);
-    return hasVariableLength ? Math.min(byteCount, MAX_LOCAL_BYTES) + 1 : byteCount;
   }
 
   private static List<SqlType> getVisibleTypes(TableDefinition table) {
