@@ -59,7 +59,10 @@ final class CommandDispatcher {
         statements.getBinding(readStatementId(reader)).reset();
         handler.acknowledgeCommand();
       }
-      case PING -> handler.acknowledgeCommand();
+      case PING -> {
+        handler.recordPing();
+        handler.acknowledgeCommand();
+      }
       case QUIT -> connection.closeAfterOutput();
       case INIT_DB -> handler.useDatabase(new String(reader.readRemaining(), UTF_8));
       case FIELD_LIST -> handler.listFields(reader.readTerminatedString());

@@ -26,6 +26,12 @@ final class RollbackErrors {
   /** The error that ended a read-write transaction, until ROLLBACK, BEGIN or a refused COMMIT. */
   private @Nullable DatabaseException unacknowledgedRollback;
 
+  /** Whether an error preceded {@link #unacknowledgedRollback}. A batch throws only its first. */
+  private boolean hasEarlierError;
+
+  /** Whether the batch that met {@link #unacknowledgedRollback} has ended, and has thrown it. */
+  private boolean hasBatchEnded;
+
   RollbackErrors(SessionState state) {
     this.state = state;
   }
@@ -64,6 +70,7 @@ final class RollbackErrors {
     boolean keepsTransaction =
         statement == null ? !state.connection.isStatementCommand() : isAuxiliary(statement);
     if (!error.isRollback() || keepsTransaction) {
+      hasEarlierError |= unacknowledgedRollback == null;
       transaction.endAfterFailure(false);
       return wasOpen && error.isRollback() ? error.withSqlState("HY000") : error;
     }
@@ -76,6 +83,7 @@ final class RollbackErrors {
     boolean isReadWrite = (wasOpen || usesRows) && transaction.isReadWrite();
     transaction.endAfterFailure(true);
     lastRollback = wasOpen ? error : null;
+    hasBatchEnded = false;
     if (isErrorAlwaysReported(statement)) {
       unacknowledgedRollback = null;
     } else if (isReadWrite && unacknowledgedRollback == null) {
@@ -103,6 +111,11 @@ final class RollbackErrors {
     }
   }
 
+  /** No batch contains a ping, which a pool sends before it lends an idle connection. */
+  void recordPing() {
+    hasBatchEnded = !hasEarlierError;
+  }
+
   boolean isUnacknowledged() {
     return unacknowledgedRollback != null;
   }
@@ -110,6 +123,7 @@ final class RollbackErrors {
   void acknowledge() {
     unacknowledgedRollback = null;
     lastRollback = null;
+    hasEarlierError = false;
   }
 
   void checkCommit() {
@@ -120,7 +134,7 @@ final class RollbackErrors {
 
   /** Refuses the rest of a pipelined batch. Any other client has gone on, as MySQL permits. */
   void checkAutocommitWrite() {
-    if (state.connection.pipelinesBatches()) {
+    if (state.connection.pipelinesBatches() && !hasBatchEnded) {
       checkCommit();
     }
     acknowledge();
