@@ -83,7 +83,8 @@ class TableDefinitionIT {
         IntStream.range(0, 184)
             .mapToObj(index -> ", wide" + index + " VARCHAR(50)")
             .collect(Collectors.joining());
-    assertThat(createTable(cellgate, ALL_COLUMNS + primaryKey + wideColumns + ", z BINARY(255)")).isZero();
+    assertThat(createTable(cellgate, ALL_COLUMNS + primaryKey + wideColumns + ", z BINARY(255)"))
+        .isZero();
     String definition = cellgate.requireSuccess("SHOW CREATE TABLE t").rows().getFirst().getLast();
     cellgate.requireSuccess("DROP TABLE t");
     cellgate.requireSuccess(definition);

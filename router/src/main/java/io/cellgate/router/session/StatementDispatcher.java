@@ -272,7 +272,12 @@ final class StatementDispatcher {
     boolean checksTableSizes = !state.getSettings().hasKeyChecksOff();
     runningDdl =
         new DdlExecutor(state.loop.cluster, state.loop.loop, state.server.catalogs)
-            .execute(statement, database, state.getUser(), checksTableSizes, responder.continueWith(respond));
+            .execute(
+                statement,
+                database,
+                state.getUser(),
+                checksTableSizes,
+                responder.continueWith(respond));
   }
 
   /** A dump file locks each table only to load it faster. Other callers need real exclusion. */

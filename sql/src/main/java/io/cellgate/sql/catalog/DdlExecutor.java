@@ -72,7 +72,9 @@ public final class DdlExecutor {
     DdlOperation operation = new DdlOperation(cluster, loop);
     LocalDateTime statementTime = LocalDateTime.now(ZoneOffset.UTC);
     Function<CatalogEditor, StatementEditor> createEditor =
-        editor -> new StatementEditor(editor, currentDatabase, currentUser, statementTime, checksTableSizes);
+        editor ->
+            new StatementEditor(
+                editor, currentDatabase, currentUser, statementTime, checksTableSizes);
     Consumer<Commit<Optional<IndexBuild>>> onCommit =
         commit ->
             commit

@@ -43,7 +43,8 @@ final class TableSizeLimits {
 
   private static void checkRowSize(TableDefinition table, TableDefinition previous) {
     int byteCount = countRowBytes(table);
-    if (byteCount > MAX_ROW_BYTES && (previous.columns().isEmpty() || countRowBytes(previous) <= MAX_ROW_BYTES)) {
+    if (byteCount > MAX_ROW_BYTES
+        && (previous.columns().isEmpty() || countRowBytes(previous) <= MAX_ROW_BYTES)) {
       throw SqlError.ROW_TOO_LARGE.toException(
           "Row size too large: table '%s' needs %d bytes, and the maximum is %d; change some columns to TEXT or BLOB"
               .formatted(table.name(), byteCount, MAX_ROW_BYTES));
