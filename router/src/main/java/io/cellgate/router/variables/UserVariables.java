@@ -33,7 +33,7 @@ public final class UserVariables {
   public BoundExpression bindValue(String name) {
     Constant constant = getConstant(name);
     return constant.type().getFamily().isStringOrBytes()
-        ? Call.of(Operator.CAST, constant.type(), constant)
+        ? Call.of(Operator.USER_VARIABLE, constant.type(), constant)
         : constant;
   }
 

@@ -98,7 +98,7 @@ final class CollationResolution {
       case Call call ->
           switch (call.operator()) {
             case COLLATE -> Derivation.EXPLICIT;
-            case CAST -> Derivation.COLUMN;
+            case CAST, USER_VARIABLE -> Derivation.COLUMN;
             case HEX, UNHEX, DIGEST, DATE_FORMAT, DATE_ADD, JSON_UNQUOTE -> Derivation.LITERAL;
             default ->
                 IntStream.range(0, call.operands().size())

@@ -44,8 +44,14 @@ final class ComparisonBinder {
             && other.type().kind() == TypeKind.TIME
             && operand instanceof Call call
             && call.operator() == Operator.COMPARISON_CONVERT
+            && !containsUserVariable(call)
         ? new Call(call.operator(), other.type(), call.operands())
         : operand;
+  }
+
+  private static boolean containsUserVariable(BoundExpression expression) {
+    return (expression instanceof Call call && call.operator() == Operator.USER_VARIABLE)
+        || expression.getOperands().stream().anyMatch(ComparisonBinder::containsUserVariable);
   }
 
   private Call convertOperands(Operator operator, BoundExpression left, BoundExpression right) {

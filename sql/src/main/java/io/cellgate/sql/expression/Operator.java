@@ -49,6 +49,8 @@ public enum Operator {
   CONVERT(propagateNull(Conversions::convert)),
   /** An explicit CAST, which also fits the value to the length and range of the type. */
   CAST(propagateNull(Casts::cast)),
+  /** The string in a user variable, which MySQL does not treat as a constant. */
+  USER_VARIABLE(propagateNull(Casts::cast)),
   COLLATE(propagateNull(Conversions::convert)),
   /** CONVERT of a branch of CASE to the common type, which a further conversion replaces. */
   BRANCH_CONVERT(propagateNull(Conversions::convert)),

@@ -124,7 +124,7 @@ public final class ResultTypes {
     }
     BoundExpression first = operands.getFirst();
     return switch (call.operator()) {
-      case CAST, CONVERT, BRANCH_CONVERT -> {
+      case CAST, USER_VARIABLE, CONVERT, BRANCH_CONVERT -> {
         if (call.type().kind() == TypeKind.CHAR || call.type().kind() == TypeKind.BINARY) {
           yield call.type().length();
         }
