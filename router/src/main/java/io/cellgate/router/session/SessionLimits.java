@@ -8,7 +8,8 @@ import java.time.Duration;
  * @param maxPreparedStatements per connection
  * @param maxOpenTransactions read-write ones; a replica transaction holds nothing on the nodes
  * @param writeTimeout how long a client may leave a response unread
- * @param sharedMemoryBytes for large packets, prepared statements and user variables
+ * @param sharedMemoryBytes for large packets, prepared statements and user variables. Unread rows
+ *     get twice as much
  */
 public record SessionLimits(
     int maxConnections,

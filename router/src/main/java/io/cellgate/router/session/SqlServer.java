@@ -34,7 +34,6 @@ import org.jspecify.annotations.Nullable;
 public final class SqlServer implements AutoCloseable {
   private static final long MAX_CURSOR_BYTES = 8L << 30;
 
-  private static final long OUTPUT_BYTES = Runtime.getRuntime().maxMemory() / 4;
   private static final long DESCRIPTOR_COUNT_INTERVAL_NANOS = SECONDS.toNanos(2);
 
   private final DescriptorBudget descriptors = DescriptorBudget.createForProcess();
@@ -64,7 +63,7 @@ public final class SqlServer implements AutoCloseable {
             limits.loginTimeout(),
             limits.writeTimeout(),
             server.memoryBudget,
-            new SharedBudget("unread rows", OUTPUT_BYTES),
+            new SharedBudget("unread rows", 2 * limits.sharedMemoryBytes()),
             new CursorStorage(
                 Path.of(System.getProperty("java.io.tmpdir")),
                 MAX_CURSOR_BYTES,

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cellgate.core.error.ClusterError;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -38,6 +39,20 @@ class DumpSnapshotTest extends SessionFixture {
     assertThat(queryRows(dump, statement)).containsExactly("SHOW TABLES failed");
     execute(connection, "GRANT SELECT ON *.* TO ann");
     assertFails(dump, "SHOW TABLE STATUS", 9006);
+  }
+
+  @Test
+  void showTablesThatExceedsOutputBudgetEndsWithThatTable() throws SQLException {
+    for (int index = 0; index < 900; index++) {
+      execute(connection, "CREATE TABLE customer_t_%05d (id INT PRIMARY KEY)".formatted(index));
+    }
+    Duration timeout = Duration.ofMinutes(1);
+    int port =
+        server.startRouter(new SessionLimits(192, 1 << 20, 9, 9, 1, timeout, timeout, 4000), null);
+    Connection dump =
+        server.connect("mysql", port, "app" + DUMP_OPTIONS, "root", TestServer.PASSWORD);
+
+    assertThat(queryRows(dump, "show tables")).endsWith("SHOW TABLES failed");
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.core.shard.CutOptions;
 import io.cellgate.core.shard.CutOptions.Recency;
+import io.cellgate.core.shard.CutOwner;
 import io.cellgate.core.shard.Footprint;
 import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
@@ -88,19 +89,26 @@ final class SlowScanScenarioTest extends Scenario {
 
   @Test
   void refusedRetentionIsRepeated() {
-    List<Scan> others = new ArrayList<>();
-    for (int count = 0;
-        count < 4 * cluster.getConfig().nodeLimits().maxRetainedSnapshots();
-        count++) {
-      others.add(new Scan(Recency.ROUTER_WRITES).start());
-    }
-    runForMillis(2000);
     Scan scan = new Scan(Recency.ROUTER_WRITES).start();
-    runForMillis(5800);
-    others.forEach(Scan::close);
+    cluster.getReplicas(0).forEach(replica -> replica.execute(node -> node.setDraining(true)));
+    runForMillis(5500);
+    cluster.getReplicas(0).forEach(replica -> replica.execute(node -> node.setDraining(false)));
     writeForSeconds(22);
 
     assertThat(scan.readNextPage()).isNull();
+  }
+
+  @Test
+  void routerChargesEachScanToItsAccount() {
+    for (int count = 0; count < 800; count++) {
+      new Scan(Recency.ROUTER_WRITES, "ann").start();
+    }
+    runForMillis(1500);
+    assertThat(getReplica(0, 4).findStatus().retainedSnapshots()).hasSize(768);
+
+    new Scan(Recency.ROUTER_WRITES, "bob").start();
+    runForMillis(1500);
+    assertThat(getReplica(0, 4).findStatus().retainedSnapshots()).hasSize(769);
   }
 
   /** With site b down, the only follower outside site a is the one in the reader's site. */
@@ -136,7 +144,12 @@ final class SlowScanScenarioTest extends Scenario {
     private DatabaseException error;
 
     Scan(Recency recency) {
-      CutOptions options = new CutOptions(0, Cluster.MAX_STALENESS_NANOS, recency, false);
+      this(recency, "");
+    }
+
+    Scan(Recency recency, String account) {
+      CutOptions options =
+          new CutOptions(0, Cluster.MAX_STALENESS_NANOS, recency, false, new CutOwner(account, 1));
       gateway.process().execute(() -> session = gateway.cluster().openCut(options));
       scans.add(this);
     }
