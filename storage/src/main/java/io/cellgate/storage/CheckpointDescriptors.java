@@ -1,5 +1,6 @@
 package io.cellgate.storage;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -15,11 +16,19 @@ final class CheckpointDescriptors {
   /** Checkpoints that a snapshot can do without leave the rest to exports. */
   private static final double OPTIONAL_SHARE = 1.0 / 3;
 
+  /** The rest of the limit is left for new sockets, log segments and tables of live engines. */
+  private static final double MAX_OPEN_SHARE = 0.75;
+
+  private final long descriptorLimit;
   private final long capacity;
   private final AtomicLong reservedCount = new AtomicLong();
 
+  /** The part of {@link #reservedCount} that may not be open yet, since tables open on demand. */
+  private final AtomicLong pendingCount = new AtomicLong();
+
   /** The live engines' tables have half of {@code descriptorLimit}, and sockets an eighth. */
   CheckpointDescriptors(long descriptorLimit, int engineCount) {
+    this.descriptorLimit = descriptorLimit;
     this.capacity = Math.max(0, descriptorLimit / 8 * 3 - (long) engineCount * PER_DATABASE);
   }
 
@@ -27,16 +36,52 @@ final class CheckpointDescriptors {
     return reservedCount.get() + MAX_PER_CHECKPOINT <= capacity * OPTIONAL_SHARE;
   }
 
-  /** Reserves the descriptors of a checkpoint, and returns the action that releases them. */
-  Runnable reserve(long tableCount) {
+  /**
+   * Reserves the descriptors of a checkpoint.
+   *
+   * @param mayExceedCapacity whether it may also use descriptors that the process has free now
+   */
+  Reservation reserve(long tableCount, boolean mayExceedCapacity) {
     long count = Math.min(MAX_PER_CHECKPOINT, PER_DATABASE + tableCount);
-    if (reservedCount.addAndGet(count) > capacity) {
-      reservedCount.addAndGet(-count);
+    Reservation reservation = new Reservation(count);
+    if (reservedCount.get() > capacity && !(mayExceedCapacity && hasFreeDescriptors())) {
+      reservation.release();
       throw new ExhaustedException(
-          "The checkpoints of this node have used up their %d file descriptors; raise the limit on open files"
-              .formatted(capacity));
+          "A checkpoint needs %d file descriptors, and this node has too few left of its limit of %d; raise the limit on open files"
+              .formatted(count, descriptorLimit));
     }
-    return () -> reservedCount.addAndGet(-count);
+    return reservation;
+  }
+
+  private boolean hasFreeDescriptors() {
+    // Read before the listing, so that a checkpoint that opens meanwhile is not missed.
+    long pendingBefore = pendingCount.get();
+    String[] openNames = new File("/dev/fd").list();
+    return openNames != null
+        && openNames.length + pendingBefore <= descriptorLimit * MAX_OPEN_SHARE;
+  }
+
+  /** The descriptors of one checkpoint. */
+  final class Reservation {
+    private final long count;
+    private volatile boolean isOpen;
+
+    private Reservation(long count) {
+      this.count = count;
+      reservedCount.addAndGet(count);
+      pendingCount.addAndGet(count);
+    }
+
+    /** Records that the checkpoint has opened all its files that are no tables. */
+    void markOpen() {
+      isOpen = true;
+      pendingCount.addAndGet(-PER_DATABASE);
+    }
+
+    void release() {
+      reservedCount.addAndGet(-count);
+      pendingCount.addAndGet(isOpen ? PER_DATABASE - count : -count);
+    }
   }
 
   /** A checkpoint does not fit. */

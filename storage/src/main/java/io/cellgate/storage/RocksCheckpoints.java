@@ -61,6 +61,7 @@ final class RocksCheckpoints implements AutoCloseable {
           path,
           new byte[0],
           countTables(path) + ADDED_TABLE_COUNT,
+/* mayExceedCapacity= */ true,
           resources::createCheckpointOptions);
     });
   }
@@ -72,6 +73,7 @@ final class RocksCheckpoints implements AutoCloseable {
             path,
             new byte[0],
             CheckpointDescriptors.MAX_PER_CHECKPOINT,
+/* mayExceedCapacity= */ true,
             () ->
                 resources
                     .createCheckpointOptions()
@@ -85,14 +87,16 @@ final class RocksCheckpoints implements AutoCloseable {
   }
 
   private Checkpoint openCheckpoint(
-      Path path, byte[] description, long tableCount, Supplier<Options> createOptions) {
-    Runnable releaseDescriptors = resources.getCheckpointDescriptors().reserve(tableCount);
+      Path path, byte[] description, long tableCount, boolean mayExceedCapacity, Supplier<Options> createOptions) {
+    CheckpointDescriptors.Reservation reservation =
+        resources.getCheckpointDescriptors().reserve(tableCount, mayExceedCapacity);
     try {
       RocksCheckpoint checkpoint = new RocksCheckpoint(path, description, createOptions.get());
-      checkpoint.state.setOnClosed(releaseDescriptors);
+      reservation.markOpen();
+      checkpoint.state.setOnClosed(reservation::release);
       return checkpoint;
     } catch (RuntimeException e) {
-      releaseDescriptors.run();
+      reservation.release();
       throw e;
     }
   }
@@ -131,9 +135,10 @@ final class RocksCheckpoints implements AutoCloseable {
         continue;
       }
       try {
+        // The descriptors that are free at a start belong to the engines that open later.
         var _ =
             openCheckpoint(
-                path, readDescription(path), countTables(path), resources::createCheckpointOptions);
+                path, readDescription(path), countTables(path), /* mayExceedCapacity= */ false, resources::createCheckpointOptions);
       } catch (CheckpointDescriptors.ExhaustedException e) {
         LOGGER.warn("Deleting the checkpoint {}: {}", path, e.getMessage());
         EngineDirectory.deleteTree(path);
