@@ -61,7 +61,7 @@ final class RocksCheckpoints implements AutoCloseable {
           path,
           new byte[0],
           countTables(path) + ADDED_TABLE_COUNT,
-/* mayExceedCapacity= */ true,
+          /* mayExceedCapacity= */ true,
           resources::createCheckpointOptions);
     });
   }
@@ -73,7 +73,7 @@ final class RocksCheckpoints implements AutoCloseable {
             path,
             new byte[0],
             CheckpointDescriptors.MAX_PER_CHECKPOINT,
-/* mayExceedCapacity= */ true,
+            /* mayExceedCapacity= */ true,
             () ->
                 resources
                     .createCheckpointOptions()
@@ -87,7 +87,11 @@ final class RocksCheckpoints implements AutoCloseable {
   }
 
   private Checkpoint openCheckpoint(
-      Path path, byte[] description, long tableCount, boolean mayExceedCapacity, Supplier<Options> createOptions) {
+      Path path,
+      byte[] description,
+      long tableCount,
+      boolean mayExceedCapacity,
+      Supplier<Options> createOptions) {
     CheckpointDescriptors.Reservation reservation =
         resources.getCheckpointDescriptors().reserve(tableCount, mayExceedCapacity);
     try {
@@ -138,7 +142,11 @@ final class RocksCheckpoints implements AutoCloseable {
         // The descriptors that are free at a start belong to the engines that open later.
         var _ =
             openCheckpoint(
-                path, readDescription(path), countTables(path), /* mayExceedCapacity= */ false, resources::createCheckpointOptions);
+                path,
+                readDescription(path),
+                countTables(path),
+                /* mayExceedCapacity= */ false,
+                resources::createCheckpointOptions);
       } catch (CheckpointDescriptors.ExhaustedException e) {
         LOGGER.warn("Deleting the checkpoint {}: {}", path, e.getMessage());
         EngineDirectory.deleteTree(path);
