@@ -7,6 +7,7 @@ import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -21,12 +22,19 @@ final class StagedIndexes {
 
   private StagedIndexes() {}
 
-  /** Returns {@code table} with the indexes that {@code altered}, its successor, has added. */
-  static TableBuilder stageIndexes(CatalogTable table, CatalogTable altered) {
+  /**
+   * Returns {@code table} with the indexes that {@code altered}, its successor, has added. Those
+   * with {@code droppedNames} stay, because the last transaction must still find them.
+   */
+  static TableBuilder stageIndexes(
+      CatalogTable table, CatalogTable altered, List<String> droppedNames) {
+    Predicate<IndexDefinition> isKept =
+        index ->
+            index.isEstablished() || droppedNames.stream().anyMatch(index.name()::equalsIgnoreCase);
     TableBuilder staged = new TableBuilder(table);
-    staged.removeIndexes(index -> !index.isEstablished() && altered.findIndex(index.id()) == null);
+    staged.removeIndexes(index -> !isKept.test(index) && altered.findIndex(index.id()) == null);
     for (IndexDefinition index : altered.findIndexesAddedTo(table)) {
-      String name = chooseStagedName(index, table, altered);
+      String name = chooseStagedName(index, table, altered, isKept);
       staged.removeIndexes(other -> !other.isEstablished() && other.name().equalsIgnoreCase(name));
       staged.appendIndex(stageIndex(index, name, table, altered));
     }
@@ -35,10 +43,13 @@ final class StagedIndexes {
 
   /** An index that replaces one of its name needs another meanwhile, for DROP INDEX to name it. */
   private static String chooseStagedName(
-      IndexDefinition index, CatalogTable table, CatalogTable altered) {
+      IndexDefinition index,
+      CatalogTable table,
+      CatalogTable altered,
+      Predicate<IndexDefinition> isKept) {
     List<IndexDefinition> others =
         Stream.concat(
-                table.definition().indexes().stream().filter(IndexDefinition::isEstablished),
+                table.definition().indexes().stream().filter(isKept),
                 altered.findIndexesAddedTo(table).stream().filter(added -> !added.equals(index)))
             .toList();
     String prefix =

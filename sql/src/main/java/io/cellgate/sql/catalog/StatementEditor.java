@@ -8,6 +8,7 @@ import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Applies one DDL statement to a catalog. */
@@ -148,7 +149,8 @@ final class StatementEditor {
     TableBuilder builder = applyClauses(alter, table);
     CatalogTable altered = builder.build(editor.getGeneration());
     boolean isStaged = hasOtherClauses(alter) && !altered.findIndexesAddedTo(table).isEmpty();
-    editor.putTable(isStaged ? StagedIndexes.stageIndexes(table, altered) : builder);
+    editor.putTable(
+        isStaged ? StagedIndexes.stageIndexes(table, altered, listDroppedKeys(alter)) : builder);
     return editor.findBuild(table);
   }
 
@@ -173,6 +175,13 @@ final class StatementEditor {
     StagedIndexes.adoptIndexes(builder, table, build);
     editor.putTable(builder);
     return build;
+  }
+
+  private static List<String> listDroppedKeys(DdlStatement.AlterTable alter) {
+    return alter.alterations().stream()
+        .flatMap(alteration ->
+            Stream.ofNullable(alteration instanceof DdlStatement.DropKey drop ? drop.name() : null))
+        .toList();
   }
 
   /** Returns whether {@code alter} does more than add keys. */

@@ -264,6 +264,24 @@ class IndexBuildTest {
     database.assertStorageIsConsistent();
   }
 
+  @Test
+  void oneStatementDropsAbandonedIndexAndAddsAnother() {
+    abandonReplacement();
+    database.run("ALTER TABLE t DROP KEY i_staged, DROP KEY i, ADD KEY i (code)");
+
+    assertThat(getIndexStates()).containsExactly("i readable");
+    database.assertStorageIsConsistent();
+  }
+
+  @Test
+  void oneStatementReplacesAbandonedIndexOfItsName() {
+    abandonReplacement();
+    database.run("ALTER TABLE t DROP KEY i_staged, ADD KEY i_staged (code, tenant)");
+
+    assertThat(getIndexStates()).containsExactly("i readable", "i_staged readable");
+    database.assertStorageIsConsistent();
+  }
+
   private void abandonReplacement() {
     database.run("CREATE UNIQUE INDEX i ON t (tenant, code)");
     startDdl("ALTER TABLE t DROP KEY i, ADD KEY i (code)");
