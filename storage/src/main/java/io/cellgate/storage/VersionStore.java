@@ -6,8 +6,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -26,6 +28,11 @@ public final class VersionStore {
 
   /** About 0.2 ms of the event loop. */
   private static final int MAX_RELEASES_PER_STEP = 256;
+
+  /** Each cut is charged a smaller entry in full, so that summing the cuts' memory stays cheap. */
+  private static final int MIN_SHARED_ENTRY_BYTES = 64 << 10;
+
+  private static final int REFERENCE_BYTES = 8;
 
   /**
    * The effect of one log entry.
@@ -241,15 +248,27 @@ public final class VersionStore {
    */
   public SnapshotView retainEvicted(long position) {
     NavigableMap<byte[], Write> overlay = new TreeMap<>(KeyRange.KEY_ORDER);
+    Map<Long, Long> sharedBytesByIndex = new HashMap<>();
+    long ownBytes = 0;
     for (Change change : changes) {
       // The versions of an entry are those of one transaction.
       List<Version> versions = change.versions();
       if (!versions.isEmpty() && versions.getFirst().commitPosition() <= position) {
         versions.forEach(version -> overlay.put(version.write().key(), version.write()));
+        long entryBytes = change.getMemoryBytes();
+        if (entryBytes < MIN_SHARED_ENTRY_BYTES) {
+          ownBytes += entryBytes;
+        } else {
+          ownBytes += (long) versions.size() * REFERENCE_BYTES;
+          sharedBytesByIndex.put(change.index(), entryBytes);
+        }
       }
     }
     return new SnapshotView(
-        engine.createSnapshot(), new SortedWrites(List.copyOf(overlay.values())));
+        engine.createSnapshot(),
+        new SortedWrites(List.copyOf(overlay.values())),
+        ownBytes,
+        sharedBytesByIndex);
   }
 
   /**

@@ -324,11 +324,13 @@ public final class RetainedSnapshots {
   }
 
   private static long sumOverlayBytes(Collection<RetainedSnapshot> held) {
-    long byteCount = 0;
+    List<SnapshotView> views = new ArrayList<>();
     for (RetainedSnapshot cut : held) {
-      byteCount += cut.view instanceof SnapshotView view ? view.getMemoryBytes() : 0;
+      if (cut.view instanceof SnapshotView view) {
+        views.add(view);
+      }
     }
-    return byteCount;
+    return SnapshotView.sumMemoryBytes(views);
   }
 
   private void requestCheckpoint(RetainedSnapshot cut) {
