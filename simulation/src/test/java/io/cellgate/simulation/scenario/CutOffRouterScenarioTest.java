@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.simulation.cluster.Member;
+import io.cellgate.simulation.cluster.SimulatedCluster;
 import io.cellgate.simulation.cluster.SimulatedRouter;
+import io.cellgate.simulation.runtime.Machine;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When a router gives up its clients. */
 class CutOffRouterScenarioTest extends Scenario {
@@ -26,6 +30,22 @@ class CutOffRouterScenarioTest extends Scenario {
     heal();
     runForMillis(5000);
     assertNoRouterIsCutOffDuring(1000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F53: reports that other routers relay count as readable replicas",
+      withExceptions = AssertionError.class)
+  void routerThatReachesNoNodeIsCutOff() {
+    Machine router = getRouter("a").getMachine();
+    Set<Machine> nodes = SimulatedCluster.getMachines(cluster.getNodes());
+    addFault(
+        cluster
+            .getNetwork()
+            .partition((sender, receiver) -> nodes.contains(sender) && receiver.equals(router)));
+    runForMillis(25_000);
+
+    assertThat(getRouter("a").isCutOff()).isTrue();
   }
 
   @Test

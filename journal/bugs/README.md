@@ -1,0 +1,244 @@
+# Bugs
+
+Model testers found these in 8202c94 and in its fixes. N is a bug with a reproduction on 8202c94. L, W, S, C, B and T come from older notes: lost data, wrong answers, security, crashes,
+broken promises and suspect tests. F is a later find of a tester, and X one that was made while fixing another.
+
+Of 190 files, 144 are fixed, 18 are open, 3 were not reproduced, and 25 break no promise.
+
+| Id | Bug | Verdict | Tests |
+|---|---|---|---|
+| [N1](N1-descriptor-shortage-erases-shard.md) | A read during a shortage of descriptors erases all five replicas | fixed | `EngineErrorsTest` |
+| [N2](N2-missing-permission-erases-replicas.md) | A missing directory permission at start erases every replica | fixed | `EngineErrorsTest` |
+| [N3](N3-prepare-error-commits-half.md) | A refused PREPARE commits half a transaction | fixed | `DriverRollbackTest` |
+| [N4](N4-write-uses-replaced-table.md) | After TRUNCATE or RENAME has returned, an open transaction writes to the old table | fixed | `SchemaChangeScenarioTest` |
+| [N5](N5-forced-recovery-elects-empty-log.md) | A forced recovery elects an empty log although it listed an intact one | fixed | `ForcedRecoveryTest` |
+| [N6](N6-forced-shard-wipes-other-shards.md) | After one shard's forced recovery, returning nodes wipe all their replicas | fixed | `HistoryConflictIT` |
+| [N7](N7-forced-recovery-splits-outcome.md) | A forced recovery makes a healthy shard abort a transaction that another has committed | fixed | `ForcedRecoveryScenarioTest` |
+| [N8](N8-two-replacements-of-one-node.md) | Two replacements of one node split its shard's quorum | fixed | `NodeIdentityIT` |
+| [N9](N9-outdated-file-revives-replaced-node.md) | A restart with an outdated file revives a replaced node | fixed | `PeerRegistryTest` |
+| [N10](N10-dump-exits-with-0-after-refusal.md) | After one refusal, a dump exits with 0 and is empty or inconsistent | fixed | `DumpSnapshotTest` |
+| [N11](N11-gtid-option-dumps-nothing.md) | `mysqldump --set-gtid-purged=ON` exits with 0 and has no table | open | `DumpExitCodeIT` |
+| [N12](N12-cache-misses-resolved-commit.md) | The cache returns half of a transfer | fixed | `CacheScenarioTest`, `ChangeIndexTest` |
+| [N13](N13-parameters-described-as-strings.md) | PREPARE describes every parameter as a string | fixed | `ValuesIT`, `DifferentialIT` |
+| [N14](N14-batch-continues-after-rollback.md) | A JDBC batch continues after a rollback | fixed | `DriverRollbackTest` |
+| [N15](N15-retry-rule-debits-twice.md) | The manual's retry rule debits twice after a lock wait timeout | fixed | `RetryLoopIT` |
+| [N16](N16-for-update-of-snapshot-before-lock.md) | FOR UPDATE OF takes its snapshot before the lock wait | fixed | `StatementCutIT` |
+| [N17](N17-commit-lands-after-ddl.md) | A cross-shard transaction commits after the DDL that should abort it | fixed | `SchemaChangeScenarioTest` |
+| [N18](N18-second-counter-reset-repeats-ids.md) | A second ALTER TABLE ... AUTO_INCREMENT repeats the ids of existing rows | fixed | `IdCounterTest` |
+| [N19](N19-upsert-repeats-generated-id.md) | An upsert with id = VALUES(id) gives one generated id to two rows | fixed | `IdCounterTest` |
+| [N20](N20-export-filter-in-c-locale.md) | Under cron's locale, an export's filter selects other rows | fixed | `ExportTextIT` |
+| [N21](N21-damaged-checkpoint-manifest.md) | A damaged checkpoint MANIFEST gives an export with half a transaction | fixed | `RetainedSnapshotTest` |
+| [N22](N22-read-committed-update-sees-half.md) | An UPDATE at READ COMMITTED sees half of a transaction (also W5 and T3) | fixed | `StatementCutIT` |
+| [N23](N23-read-misses-repeated-write.md) | A read misses a write that changed nothing | fixed | `RouterWritesScenarioTest` |
+| [N24](N24-read-misses-router-write.md) | A read misses its router's write after a stall (W4) | fixed | `RouterWritesScenarioTest` |
+| [N25](N25-signature-shared-across-collations.md) | A prepared statement takes its parameters' collation from another connection | fixed | `ValuesIT` |
+| [N26](N26-token-chain-and-user-variable.md) | A token beside rows, AND CHAIN, and a date in a user variable | fixed | `SessionRulesTest`, `UserVariableIT` |
+| [N27](N27-small-sql-differences.md) | Seven statements differ from MySQL | fixed | `ValuesIT` |
+| [N28](N28-dump-reads-counter-outside-snapshot.md) | A dump reads the id counter outside its snapshot | fixed | `DumpSnapshotTest` |
+| [N29](N29-foreign-engine-accepted.md) | A node accepts another cluster's engines | fixed | `NodeEnginesTest` |
+| [N30](N30-datetime-parameter-offset.md) | A DATETIME parameter loses its time zone offset | fixed | `PreparedStatementTest` |
+| [N31](N31-locks-outlast-rollback.md) | ROLLBACK returns before its locks are released | fixed | `StatementCutIT` |
+| [N32](N32-serializable-read-only-lost-locks.md) | A SERIALIZABLE READ ONLY transaction commits after losing its locks | fixed | `ReadOnlyCommitTest` |
+| [N33](N33-show-cut-ignores-read-mode.md) | SHOW CUT ignores the read mode | fixed | `ShowCutIT` |
+| [N34](N34-surplus-locks-and-impossible-conditions.md) | sql_select_limit keeps surplus locks, and WHERE 1 = 0 takes the snapshot | fixed | `QueryFootprintTest` |
+| [N35](N35-account-takes-command-memory.md) | An account without rights takes a router's command memory | fixed | `ClientMemoryTest`, `AccountMemoryTest` |
+| [N36](N36-unread-rows-have-no-budget.md) | Rows that clients have not read end the router | fixed | `RouterLimitsIT`, `ClientMemoryTest` |
+| [N37](N37-accounts-exceed-their-rights.md) | An account without rights takes long snapshots, and a demoted one reads primaries | fixed | `DumpSnapshotTest`, `SessionRulesTest` |
+| [N38](N38-idle-connections-fail-health-checks.md) | 64 idle sockets fail /health and /ready | fixed | `HttpEndpointTest` |
+| [N39](N39-deployment-checks.md) | A world-readable ca.key is accepted, as is one IPv6 host in two sites | fixed | `DeploymentChecksTest` |
+| [N40](N40-documented-session-limits.md) | Reads after REVOKE, a forged token, and a dump's LOCK TABLES | breaks no promise |  |
+| [N41](N41-catch-up-out-of-memory.md) | A node that catches up runs out of memory at every start | fixed | `CatchUpMemoryScenarioTest` |
+| [N42](N42-wide-transaction-out-of-memory.md) | One wide UPDATE ends most nodes | fixed | `PrepareMemoryScenarioTest` |
+| [N43](N43-old-peer-halts-processes.md) | One process of an earlier release halts the upgraded ones | fixed | `MalformedMessageIT` |
+| [N44](N44-snapshots-use-up-descriptors.md) | Long snapshots use up the descriptors, and nodes exit | fixed | `CheckpointDescriptorsTest` |
+| [N45](N45-range-guard-livelock.md) | Clients that guard a range retry on 1213 without end | fixed | `LockQueueScenarioTest` |
+| [N46](N46-read-committed-scan-starves.md) | At READ COMMITTED an UPDATE or DELETE starves beside unrelated inserts | fixed | `LockQueueScenarioTest` |
+| [N47](N47-undetected-deadlocks.md) | Deadlocks behind an insert, or of over 32 transactions, are never detected | fixed | `GapLockTest`, `LockQueueScenarioTest` |
+| [N48](N48-missing-table-crash-loop.md) | One missing table file makes a node exit at every start | fixed | `EngineErrorsTest` |
+| [N49](N49-state-transfer-of-large-rows.md) | The state transfer of large rows restarts without end | fixed | `StateTransferLimitsTest` |
+| [N50](N50-concurrent-inserts-fill-heap.md) | Concurrent INSERTs of 1 MB fill a router's heap | fixed | `RouterLimitsIT` |
+| [N51](N51-each-connection-reads-catalog.md) | After an ALTER, each connection reads the whole catalog | fixed | `CatalogRefreshTest` |
+| [N52](N52-large-rows-on-many-shards.md) | Large rows on many shards end the router, or cannot be dumped | fixed | `LargeRowsTest`, `PageMeterScenarioTest` |
+| [N53](N53-locate-stalls-nodes.md) | One LOCATE scan stalls nodes and causes elections | fixed | `EvaluationCostTest` |
+| [N54](N54-json-trees.md) | JSON trees are in no budget (C8) | fixed | `EvaluationCostTest` |
+| [N54](N54-range-locks-and-read-sets.md) | Range locks and read sets are in no budget | fixed | `GapLockTest`, `ReadSetScenarioTest` |
+| [N55](N55-router-at-descriptor-limit.md) | At its descriptor limit a router exits, or logins hang (C14) | fixed | `RouterLimitsIT` |
+| [N56](N56-wide-backlog-starves-recovery.md) | Wide transactions of a shard with no quorum starve the recovery of others | fixed | `RecoveryBacklogScenarioTest` |
+| [N57](N57-long-lists.md) | A row IN without an index, and a long CASE, cost rows times terms | fixed | `EvaluationCostTest` |
+| [N58](N58-site-loss-waits-for-state-transfer.md) | A site loss stops writes until a state transfer ends | open | `StateTransferLimitsTest` |
+| [N59](N59-lost-dns-zone-blocks-healthy-names.md) | A lost site's DNS zone blocks the look-ups of healthy hosts | fixed | `HostResolverTest` |
+| [N60](N60-one-link-hides-primary.md) | One failed link makes all routers refuse a healthy shard's writes | fixed | `RouterLinkScenarioTest`, `ShardHealthTest` |
+| [N61](N61-partial-partition-blocks-writes.md) | With two sites cut from each other, shards take no write from one side | fixed | `PartialPartitionTest` |
+| [N62](N62-drain-counts-replicas-that-cannot-serve.md) | drain counts replicas that cannot serve | fixed | `DrainIT` |
+| [N63](N63-status-page-blocks-health-checks.md) | In a site loss, the status page blocks /ready and /health | fixed | `HttpEndpointTest` |
+| [N64](N64-uninformed-router-reports-healthy.md) | A router that cannot reach a primary reports itself healthy | fixed | `RouterLinkScenarioTest` |
+| [N65](N65-snapshot-holders-in-one-site.md) | All holders of a long snapshot can be in one site (also B4) | fixed | `SlowScanScenarioTest` |
+| [N66](N66-slow-scans-fail-after-rows.md) | Slow scans get 9001 after rows (also F21) | fixed | `SlowScanScenarioTest` |
+| [N67](N67-table-error-rebuilds-node.md) | One EIO in one replica's flush discards every replica of the node | fixed | `EngineErrorsTest` |
+| [N68](N68-idle-transaction-drops-history.md) | One idle transaction gives younger readers 1213 | fixed | `LockQueueScenarioTest` |
+| [N69](N69-unloadable-table-definitions.md) | Some dumps do not load into MySQL or cellgate | fixed | `TableDefinitionIT` |
+| [N70](N70-kill-query-lost-in-multi-statement.md) | KILL QUERY does not stop a command of many writes | fixed | `CommandInterruptionTest` |
+| [N71](N71-inverted-bit-in-identity-files.md) | One inverted bit in identity.json or addresses.json prevents the start | fixed | `ChecksummedFileTest` |
+| [N71](N71-quit-cuts-off-result.md) | A pipelined COM_QUIT cuts off a result | fixed | `QuitTest` |
+| [N72](N72-long-waiter-loses-its-turn.md) | A write that has waited 20 s is requeued as the youngest | fixed | `LockQueueScenarioTest` |
+| [N73](N73-move-primary-election-storm.md) | move-primary to a lagging replica causes hundreds of elections | fixed | `RequestedTransferTest` |
+| [N74](N74-long-table-name-and-deployed-faults.md) | A long table name cannot be exported; a restart ends an injected fault | fixed | `ExportTextIT`, `DeployedFaultIT` |
+| [L1](L1-undetected-revert.md) | A short or traceless revert leaves a replica verified | open | `UndetectableFaultTest` |
+| [L2](L2-three-restored-replicas.md) | Three replicas that are restored together lose acknowledged writes | open | `UndetectableFaultTest` |
+| [L3](L3-node-returns-to-first-machine.md) | A node that ran on another machine is verified by its first machine's record | open | `UndetectableFaultTest` |
+| [L6](L6-dump-rounds-floats.md) | A dump rounds FLOAT values to six digits | fixed | `DumpIT` |
+| [W1](W1-wall-clock-set-back-in-suspension.md) | A step back of the wall clock hides a suspension | open | `UndetectableFaultTest` |
+| [W2](W2-resumed-before-clock-correction.md) | A resumed machine trusts its leases until its wall clock is corrected | open | `UndetectableFaultTest` |
+| [W3](W3-read-misses-router-write-in-failover.md) | A read misses its router's write in a failover | open | `RouterWritesScenarioTest` |
+| [W6](W6-surplus-locks.md) | A LIMIT over several shards locks rows that it does not return | breaks no promise | `QueryFootprintTest` |
+| [W7](W7-documented-run-fails.md) | The documented run of 100,000 statements differs from MySQL | fixed | `DifferentialIT`, `ValuesIT` |
+| [W8](W8-more-differences.md) | Each new range of seeds finds more differences from MySQL | open | `OpenDifferenceIT` |
+| [W9](W9-mysql-contradicts-itself.md) | Results that differ from MySQL 8.4.2 are taken for its defects | breaks no promise | `MySqlDefectIT` |
+| [W10](W10-listed-differences.md) | The manual lists differences from MySQL | fixed | `RowNumberTest`, `ValuesIT`, `MySqlDefectIT` |
+| [W11](W11-next-id-after-failed-update.md) | The next id after a failed UPDATE is not MySQL's | fixed | `IdCounterTest` |
+| [W12](W12-data-of-the-first-release.md) | Data from 711bf83 stays wrong until an operator acts | fixed | `OrphanedEntryTest`, `IdCounterTest` |
+| [S1](S1-fast-password-hashes.md) | Passwords are stored as fast, unsalted hashes | breaks no promise |  |
+| [S4](S4-no-revocation.md) | A leaked key cannot be revoked singly | breaks no promise |  |
+| [S5](S5-old-files-stay-readable.md) | Files of 711bf83 stay readable by everyone | fixed | `ReadLogTest` |
+| [C1](C1-lock-queue-does-not-drain.md) | A lock queue has not drained 30 s after the last fault | fixed | `LockQueueScenarioTest` |
+| [C4](C4-large-rows-stall-reads.md) | 200 rows of 16 MB stall other clients' reads | not reproduced |  |
+| [C7](C7-concurrent-large-writes.md) | 40 concurrent writes of 16 MB disturb a shard's other clients | fixed | `BulkWriteScenarioTest` |
+| [C9](C9-slow-disk-blocks-the-loop.md) | One slow disk makes the reads of its site time out | not reproduced | `SlowHostScenarioTest` |
+| [C10](C10-site-loss-on-slow-disks.md) | Reads time out after a site loss on slow disks | not reproduced | `SlowHostScenarioTest` |
+| [C11](C11-slow-host-stays-primary.md) | A slow host stays primary | breaks no promise | `SlowHostScenarioTest` |
+| [C16](C16-outcomes-accumulate.md) | With over 65,536 transactions in doubt, commit outcomes accumulate | fixed | `ResolveReportsTest` |
+| [C17](C17-statements-poll-shards-without-primary.md) | Statements poll each shard without a primary | breaks no promise |  |
+| [C19](C19-large-commit-holds-the-loop.md) | A large commit holds the event loop of all shards of a node | open | `ShardStateTest` |
+| [C20](C20-translated-errno.md) | With translated system messages, EIO is not recognized | fixed | `MediaErrorIT` |
+| [C21](C21-abandoned-index-build.md) | A unique index whose rebuild fails refuses new keys until an operator acts | fixed | `CatalogRepairTest` |
+| [C22](C22-lost-client-with-unread-result.md) | A lost client with an unread result holds its locks for 5 minutes | fixed | `PeerLivenessTest` |
+| [C23](C23-native-heap-aborts.md) | Two aborts with a corrupted native heap | breaks no promise |  |
+| [B2](B2-reboot-during-site-loss.md) | A reboot during a site loss stops shards until the site returns | open | `UndetectableFaultTest` |
+| [B3](B3-power-loss-with-missing-host.md) | After a power loss everywhere, one missing host stops its shards | open | `UndetectableFaultTest` |
+| [B5](B5-cut-off-router-keeps-clients.md) | A router that is cut off keeps its clients | fixed | `CutOffRouterTest` |
+| [B6](B6-rolling-restart-closes-connections.md) | A rolling restart gives clients connection errors | breaks no promise |  |
+| [B8](B8-slow-scans-fail-after-rows.md) | Slow scans fail after they have sent rows | fixed | `ScanRetentionScenarioTest` |
+| [B9](B9-transaction-limit-undocumented.md) | The manual names neither the limit of a transaction nor its error | fixed | `PrepareMemoryScenarioTest` |
+| [B10](B10-rebuilt-replica-looks-caught-up.md) | A rebuilt replica has the role `replica` while it is far behind | fixed | `StatusAssemblerTest` |
+| [B11](B11-counters-appear-late.md) | A counter is absent until its first event | fixed | `MonitoringIT` |
+| [B12](B12-lag-of-a-whole-shard.md) | The status and the log hide a shard that lags as a whole | fixed | `StatusAssemblerTest` |
+| [B13](B13-export-loses-all-holders.md) | An export fails if all holders of its cut lose their disks | breaks no promise |  |
+| [B14](B14-own-writes-wait-in-site-loss.md) | In a site loss, reads of a router's own writes wait for the new primary | breaks no promise | `ResilienceScenarioTest` |
+| [B15](B15-no-shedding-during-recovery.md) | During a recovery, overload gives timeouts and not 9002 | open | `AdmissionControlTest` |
+| [B16](B16-conflicts-where-innodb-commits.md) | Error 1213 where InnoDB commits | breaks no promise |  |
+| [B17](B17-failed-build-keeps-clauses.md) | An ALTER TABLE whose index build fails keeps its other clauses | fixed | `IndexBuildTest` |
+| [B19](B19-no-upgrade-steps.md) | The deployment manual has no upgrade steps | fixed | `CompatibilityIT` |
+| [T1](T1-site-loss-scenario-loosened.md) | The site-loss scenario allows six slow reads | breaks no promise | `ResilienceScenarioTest` |
+| [T4](T4-simulated-scans-limited.md) | Simulated SQL statements were limited to 8 shards after a failure | breaks no promise |  |
+| [T5](T5-differential-test-loosened.md) | The differential test gained exclusions after each failing run | fixed | `DifferentialIT`, `MySqlDefectIT` |
+| [T6](T6-corrupted-file-test-changed.md) | `CorruptedFileIT` was changed after a failure | breaks no promise |  |
+| [T7](T7-power-loss-run-excuses-time.md) | The power-loss run passes only with the time without power excused | breaks no promise |  |
+| [T8](T8-verify-misses-planted-bugs.md) | `verify` missed three of nine planted bugs | breaks no promise |  |
+| [T9](T9-seeds-find-mutants-late.md) | Random seeds find some mutants late or never | breaks no promise |  |
+| [T10](T10-simulator-gaps.md) | The simulator lacks RocksDB, threads, overload and node replacement | breaks no promise |  |
+| [T11](T11-floor-fix-unconfirmed.md) | No large run has confirmed the fix for rising freshness floors | breaks no promise | `ShardStateTest` |
+| [T12](T12-tests-skip-without-programs.md) | Tests skip without MySQL, a client or a browser | breaks no promise |  |
+| [T13](T13-read-committed-promise-narrowed.md) | The promise of one cut was narrowed for READ COMMITTED on primaries | breaks no promise |  |
+| [F1](F1-export-start-time-after-its-cut.md) | An export lacks rows that were acknowledged before its start_time | fixed | `ExportStartTimeIT` |
+| [F2](F2-down-with-another-clusters-file.md) | `cluster down` stops another cluster's processes | fixed | `NodeIdentityIT` |
+| [F3](F3-stale-cut-blocks-drain.md) | A holder that was down when an export ended blocks drain for a whole lease | fixed | `LostHolderScenarioTest` |
+| [F4](F4-ctrl-c-stops-started-processes.md) | Ctrl-C on a later command of a script stops the started processes | fixed | `ProcessGroupIT` |
+| [F5](F5-unsupported-key-types.md) | A P-521 or Ed25519 key is accepted at start, and fails every handshake | fixed | `MutualTlsTest` |
+| [F6](F6-commit-without-token.md) | The COMMIT of a transaction that only read has no token | fixed | `SessionTokenTest` |
+| [F7](F7-mariadb-shell-strips-hint.md) | The mariadb shell removes the token hint | breaks no promise |  |
+| [F8](F8-catalog-waits-ignore-timeouts.md) | Waits for the catalog or for ids ignore timeouts and KILL QUERY | fixed | `CatalogWaitTest` |
+| [F9](F9-commit-without-quorum-hangs.md) | A primary that keeps its lease but cannot commit answers no write | fixed | `StalledPrimaryScenarioTest` |
+| [F10](F10-primary-read-gets-unknown-outcome.md) | An autocommit SELECT on a lost primary gets 9004, and ignores its timeout | fixed | `StalledPrimaryScenarioTest` |
+| [F11](F11-full-disk-spreads.md) | One full disk fills the disks of other nodes | fixed | `LogRetentionTest` |
+| [F12](F12-closed-stream-hides-rollback.md) | Closing a partly read result hides a rollback | fixed | `DiscardedRollbackTest` |
+| [F13](F13-query-timeout-hides-rollback.md) | Connector/J's query timeout hides a rollback | fixed | `DiscardedRollbackTest` |
+| [F14](F14-histogram-stops-restore.md) | MySQL's dump of a table with a histogram does not load | fixed | `DumpHistogramTest` |
+| [F15](F15-hibernate-continues-after-refused-ddl.md) | Hibernate's schema generation continues without unique keys and tables | breaks no promise |  |
+| [F16](F16-old-machine-votes-after-rebuild.md) | After a rebuild at the same address, the old machine still votes | fixed | `NodeIdentityIT`, `StoredInstancesTest` |
+| [F17](F17-resume-reports-deleted-export.md) | `export --resume` reports an export as complete although its files are gone | fixed | `ExportContinuationIT` |
+| [F18](F18-export-leaves-its-site.md) | `export --site` does not return to its site | fixed | `ExportContinuationIT` |
+| [F19](F19-small-value-differences.md) | Small differences from MySQL in variables, times and metadata | fixed | `ValuesIT` |
+| [F20](F20-forward-clock-step-refuses-reads.md) | A forward step of all wall clocks refuses replica reads for 0.5 s | breaks no promise | `RevertedMachineTest` |
+| [F22](F22-abandoned-index-shares-name.md) | The cleanup of an abandoned build drops the live key of the same name | fixed | `IndexBuildTest` |
+| [F23](F23-added-timestamps-differ.md) | One ALTER TABLE fills two CURRENT_TIMESTAMP columns with different times | fixed | `IndexBuildTest` |
+| [F24](F24-paged-update-waits-for-other-rows.md) | At READ COMMITTED, an UPDATE of several pages waits for rows that do not match | open | `StatementCutIT` |
+| [F25](F25-second-start-stops-healthy-node.md) | A mistaken second start stops the healthy node for good | fixed | `NodeIdentityIT` |
+| [F26](F26-forced-recovery-leaves-old-quorum.md) | A forced recovery beside a rebuild leaves the old machine a quorum | open | `UndetectableFaultTest` |
+| [F27](F27-conflict-runbook-elects-reverted-history.md) | The runbook's return to a stopped replica's data discards that data | fixed | `HistoryConflictIT` |
+| [F28](F28-rebuilt-node-with-slow-clock-exits.md) | A rebuilt node whose wall clock is behind exits at every start | fixed | `StoredInstancesTest` |
+| [F35](F35-parse-refusal-keeps-transaction.md) | A write that is refused before it is parsed keeps its transaction open | fixed | `EarlyRefusalTest` |
+| [F36](F36-savepoint-error-clears-commit-guard.md) | A failed savepoint statement lets the rest of a transaction commit | fixed | `SavepointAfterRollbackTest` |
+| [F37](F37-old-dump-does-not-restore.md) | A dump of the previous release does not restore | fixed | `LargeTableRestoreTest`, `TableDefinitionIT` |
+| [F38](F38-pooled-connection-refuses-writes.md) | A pooled MariaDB Connector/J connection refuses autocommit writes after 1213 | open | `PooledRollbackTest` |
+| [F39](F39-user-variable-rounded-to-time-column.md) | A user variable is rounded when it is compared with a TIME column | fixed | `TimeVariableTest` |
+| [F40](F40-wait-chain-deposes-primary.md) | A chain of 700 lock waits deposes the shard's primary | fixed | `WaitChainScenarioTest` |
+| [F41](F41-read-committed-scan-starves-beside-updates.md) | At READ COMMITTED a DELETE or FOR UPDATE starves beside unrelated updates | fixed | `ScanStarvationScenarioTest` |
+| [F42](F42-shared-range-locks-depose-primary.md) | About 400 open transactions that share a range lock depose the primary | fixed | `SharedRangeLockTest` |
+| [F45](F45-refused-table-list-gives-empty-dump.md) | mysqldump exits with 0 and no table when the output budget refuses SHOW TABLES | fixed | `DumpSnapshotTest` |
+| [F46](F46-scan-cuts-stall-event-loop.md) | Slow scans beside a bulk commit stall nodes for seconds | fixed | `VersionStoreTest` |
+| [F47](F47-medium-writes-starve.md) | Writes that wait for memory are admitted in no order | open | `BulkWriteScenarioTest` |
+| [F48](F48-export-refused-with-free-descriptors.md) | Exports fail for lack of descriptors while most are free | fixed | `CheckpointFreeDescriptorsTest` |
+| [F52](F52-alter-dropping-abandoned-index-fails.md) | An ALTER TABLE that drops an abandoned index and adds a key fails with 1091 | fixed | `IndexBuildTest` |
+| [F53](F53-router-without-nodes-keeps-clients.md) | A router that reaches other routers but no node keeps its clients | open | `CutOffRouterScenarioTest` |
+| [X-commit](X-commit-damaged-index-is-omitted.md) | A dump or TRUNCATE during an index rebuild loses the index | fixed | `CatalogRepairTest` |
+| [X-commit](X-commit-duplicate-from-truncated-row.md) | An INSERT gets 1062 from a truncated row, and its transaction commits | fixed | `SchemaChangeScenarioTest` |
+| [X-identity](X-identity-stale-pid-in-lock.md) | A starting process is taken for its predecessor | fixed | `DataDirectoryTest` |
+| [X-identity](X-identity-undrain-reports-success.md) | `undrain` succeeds although a process stays drained | fixed | `DrainIT` |
+| [X-node](X-node-nested-merge-cursors.md) | A scan nests one cursor for each looked-up commit | fixed | `CommittedPreparesTest` |
+| [X-nodes](X-nodes-limits-per-replica.md) | Waiting reads and commit outcomes are in no budget of the node | fixed | `CatchUpMemoryScenarioTest` |
+| [X-nodes](X-nodes-transfer-onto-full-disk.md) | A state transfer that does not fit fills the disk every second | fixed | `StateTransferTest` |
+| [X-nodes](X-nodes-uncharged-page-work.md) | Three kinds of work are charged to no page | fixed | `PageCostTest` |
+| [X-recovery](X-recovery-descriptor-shortage-deletes-snapshots.md) | A shortage of descriptors at start deletes retained snapshots | fixed | `EngineErrorsTest` |
+| [X-recovery](X-recovery-failed-stat-deletes-generation.md) | A failed stat of ACTIVE deletes the real generation | fixed | `EngineErrorsTest` |
+| [X-recovery](X-recovery-unmounted-engines-void-log.md) | A start without the volume of the engines deletes the log's entries | fixed | `NodeEnginesTest` |
+| [X-recovery](X-recovery-unsynced-directories.md) | New directories are not synced into their parents | fixed | `EngineErrorsTest` |
+| [X](X-session-commit-after-unseen-rollback.md) | COMMIT succeeds after a rollback that the application never saw | fixed | `DiscardedRollbackTest` |
+| [X](X-session-duplicate-key-hides-rollback.md) | A later 1062 in a JDBC batch hides a rollback | fixed | `DriverRollbackTest` |
+| [X](X-session-prepare-error-gives-second-cut.md) | A hidden PREPARE error gives a read-only transaction a second cut | fixed | `DriverRollbackTest` |
+| [X-status](X-status-index-out-of-range.md) | A message with a shard or replica index that is out of range halts the process | fixed | `MalformedMessageIT` |
+| [X-status](X-status-stopped-replica-is-starting.md) | A replica that stays stopped is reported as starting | fixed | `HistoryConflictIT` |
+
+## Entries in another's file
+
+| Entry | L4 | L5 | W4 | W5, T3 | W13, S2, S3 | C5 | C8 | C14 | C15 | B1 | B4 | T2 | F21 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| File | N7 | N11 | N24 | N22 | N40 | N57 | N54 | N55 | N56 | N61 | N65 | W1 | N66 |
+
+C2, C3, C6 and C12 were seen on 711bf83, and no longer showed when a model tester retried them on 8202c94.
+
+## No verdict yet
+
+These need idle machines or a bandwidth limit, and have not been tried again.
+
+| Id | Last seen |
+|---|---|
+| B7 | A rolling restart on saturated hosts refuses reads and writes |
+| B18 | Shared nodes have never run at 400,000 reads/s |
+| C13 | A rebuild over 20 Mbit/s keeps disconnecting its peers |
+| C18 | Primaries are lost with no fault at a very high load average |
+
+## Leads
+
+Seen once, or by reading. None has been reproduced as a bug of its own.
+
+**Could lose data or answer wrongly**
+- With autocommit on, after a rollback that the driver hides and a failed `SAVEPOINT`, later writes commit one by one.
+- L2's check does not protect an intact replica that restarted before the conflict, gets a state transfer, or sees a reused term.
+- Processes that fail with EIO together rebuild together. Each keeps its old data in `damaged`.
+- A foreign engine of an earlier release is adopted if the log lacks its last entry. Checkpoints of earlier releases resume without N21's check.
+- A clone of a running machine, with its memory, is not refused. Concurrent `replace-node` commands could split the peers; five attempts did not.
+- A peer's position far in the future is trusted.
+- The simulator takes its exemption for W3 from the router's own limit, so it cannot find a wrong one.
+- Differences from MySQL: `LOCATE` with combining characters, a numeric variable in `CONCAT` beside a `TIME`, skipped explicit ids within one `INSERT`, and 9 of the 21 pairs
+  of `MySqlDefectIT`, which a second model did not accept as contradictions of MySQL.
+
+**Could crash, hang or refuse**
+- In no process budget on nodes: arriving messages, the sum of send queues, `ExecuteAndPrepare` between pages, cross-shard outcomes and the visits of deadlock probes.
+  On routers: the sum of small buffers, savepoints and warnings. One account's cursors can take all descriptors, and sockets that never log in all connections.
+- w waiters on a row with h shared holders cost w x h probe steps. A scan at `REPEATABLE READ` can chase ascending inserts until 1205. An internal retry becomes the youngest transaction.
+- Large PREPAREs of a shard without quorum may fill the budget of healthy shards.
+- PREPARE, USE and SHOW CUT ignore `KILL QUERY`.
+- When certificates expire while running, no node metric warns, and `drain` fails. A clock that is a day behind should refuse all peers over TLS.
+- Concurrent `fault lag` commands overwrite each other.
+
+**Not run on the fixed code:** 100,000 simulator seeds, all mutants together, a hold of two hours, and sysbench or Hibernate under faults.
