@@ -242,3 +242,6 @@ Seen once, or by reading. None has been reproduced as a bug of its own.
 - Concurrent `fault lag` commands overwrite each other.
 
 **Not run on the fixed code:** 100,000 simulator seeds, all mutants together, a hold of two hours, and sysbench or Hibernate under faults.
+
+**Fixes that no second tester has run on real processes:** N3, N9, N15, N25, N33, N37, N39, N43, N48, N56, N57, N59, N64, N67, N71, C16, C21, C22, F1, F2, F4 to F6, F12, F14, F18,
+F27, F28, F49, and most X entries. Testers read most of those changes. Several others were tried only with their original reproduction.

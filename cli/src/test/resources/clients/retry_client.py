@@ -1,7 +1,7 @@
 # RetryLoopIT prepends the manual's run_transaction.
 # Arguments: SIGNAL_DIRECTORY CLIENT_ID PORT, with the password in MYSQL_PWD.
 import os
-import random
+import random  # noqa: F401 (the manual's function uses it)
 import sys
 import time
 from pathlib import Path
@@ -38,4 +38,4 @@ def transfer() -> None:
 
 
 cursor.execute("SET innodb_lock_wait_timeout = 1")
-run_transaction(connection, transfer)
+run_transaction(connection, transfer)  # noqa: F821 (prepended)
