@@ -3,7 +3,7 @@
 Model testers found these in 8202c94 and in its fixes. N is a bug with a reproduction on 8202c94. L, W, S, C, B and T come from older notes: lost data, wrong answers, security, crashes,
 broken promises and suspect tests. F is a later find of a tester, and X one that was made while fixing another.
 
-Of 190 files, 144 are fixed, 18 are open, 3 were not reproduced, and 25 break no promise.
+Of 192 files, 146 are fixed, 18 are open, 3 were not reproduced, and 25 break no promise.
 
 | Id | Bug | Verdict | Tests |
 |---|---|---|---|
@@ -178,10 +178,12 @@ Of 190 files, 144 are fixed, 18 are open, 3 were not reproduced, and 25 break no
 | [F46](F46-scan-cuts-stall-event-loop.md) | Slow scans beside a bulk commit stall nodes for seconds | fixed | `VersionStoreTest` |
 | [F47](F47-medium-writes-starve.md) | Writes that wait for memory are admitted in no order | open | `BulkWriteScenarioTest` |
 | [F48](F48-export-refused-with-free-descriptors.md) | Exports fail for lack of descriptors while most are free | fixed | `CheckpointFreeDescriptorsTest` |
+| [F49](F49-scans-after-large-commit-fill-quota.md) | Slow scans after a large cross-shard commit fill the quota | fixed | `ScanOverlayScenarioTest` |
 | [F52](F52-alter-dropping-abandoned-index-fails.md) | An ALTER TABLE that drops an abandoned index and adds a key fails with 1091 | fixed | `IndexBuildTest` |
 | [F53](F53-router-without-nodes-keeps-clients.md) | A router that reaches other routers but no node keeps its clients | open | `CutOffRouterScenarioTest` |
 | [X-commit](X-commit-damaged-index-is-omitted.md) | A dump or TRUNCATE during an index rebuild loses the index | fixed | `CatalogRepairTest` |
 | [X-commit](X-commit-duplicate-from-truncated-row.md) | An INSERT gets 1062 from a truncated row, and its transaction commits | fixed | `SchemaChangeScenarioTest` |
+| [X-export](X-export-resume-leaves-unlisted-file.md) | A resumed export of format version 1 keeps a file with repeated rows | fixed | `ExportFaultIT` |
 | [X-identity](X-identity-stale-pid-in-lock.md) | A starting process is taken for its predecessor | fixed | `DataDirectoryTest` |
 | [X-identity](X-identity-undrain-reports-success.md) | `undrain` succeeds although a process stays drained | fixed | `DrainIT` |
 | [X-node](X-node-nested-merge-cursors.md) | A scan nests one cursor for each looked-up commit | fixed | `CommittedPreparesTest` |

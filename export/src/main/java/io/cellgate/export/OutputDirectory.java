@@ -128,8 +128,8 @@ final class OutputDirectory implements AutoCloseable {
     return PrivateFiles.openOutput(getTemporaryFile(shard), CREATE_NEW);
   }
 
-  void deleteFile(Manifest.DataFile file) throws IOException {
-    Path path = root.resolve(file.path());
+  void deleteFile(String relativePath) throws IOException {
+    Path path = root.resolve(relativePath);
     if (Files.deleteIfExists(path)) {
       syncPath(requireNonNull(path.getParent()));
     }
@@ -141,11 +141,8 @@ final class OutputDirectory implements AutoCloseable {
 
   /** Gives the shard's temporary file its final name, and returns that relative to the root. */
   String publishFile(String table, int shard, int part, FileFormat format) throws IOException {
-    String directory = encodeDirectoryName(table);
-    String path =
-        String.format(
-            Locale.ROOT, "%s/shard-%04d-%05d.%s", directory, shard, part, format.getExtension());
-    PrivateFiles.createDirectories(root.resolve(directory));
+    String path = formatFilePath(table, shard, part, format);
+    PrivateFiles.createDirectories(root.resolve(encodeDirectoryName(table)));
     syncPath(root);
     moveDurably(getTemporaryFile(shard), root.resolve(path));
     return path;
@@ -156,6 +153,16 @@ final class OutputDirectory implements AutoCloseable {
     if (lockFile != null) {
       lockFile.close();
     }
+  }
+
+  static String formatFilePath(String table, int shard, int part, FileFormat format) {
+    return String.format(
+        Locale.ROOT,
+        "%s/shard-%04d-%05d.%s",
+        encodeDirectoryName(table),
+        shard,
+        part,
+        format.getExtension());
   }
 
   /** A table can have any name, such as "../x" or "manifest.json". */

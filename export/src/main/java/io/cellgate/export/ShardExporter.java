@@ -75,8 +75,16 @@ final class ShardExporter {
     ShardProgress upgraded = stored.upgradeVersion(context.format(), context.plans());
     for (ShardProgress.CompletedFile completed : stored.files()) {
       if (!upgraded.files().contains(completed)) {
-        context.directory().deleteFile(completed.file());
+        context.directory().deleteFile(completed.file().path());
       }
+    }
+    // A crash can leave one more file than the state lists, which a rewrite need not replace.
+    if (stored.tableIndex() < context.plans().size()) {
+      String table = context.plans().get(stored.tableIndex()).getName();
+      int part = stored.getFiles(stored.tableIndex()).size();
+      context
+          .directory()
+          .deleteFile(OutputDirectory.formatFilePath(table, shard, part, context.format()));
     }
     return upgraded;
   }

@@ -16,6 +16,7 @@ import io.cellgate.workload.marketplace.Dataset;
 import io.cellgate.workload.marketplace.Loader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -130,6 +131,13 @@ class ExportFaultIT {
     Path state = output.resolve(".work/shard-0.json");
     Files.writeString(state, Files.readString(state).replaceFirst("\"version\" : 2,", ""));
     Files.writeString(output.resolve("wide/shard-0000-00000.parquet"), "version 1");
+    // A kill can leave the next file published and not recorded.
+    long recordedCount =
+        Files.readString(state).lines().filter(line -> line.contains("\"buyers/")).count();
+    Files.copy(
+        output.resolve("buyers/shard-0000-00000.parquet"),
+        output.resolve("buyers/shard-0000-%05d.parquet".formatted(recordedCount)),
+        StandardCopyOption.REPLACE_EXISTING);
     Path keptFile = output.resolve("payments/shard-0000-00000.parquet");
     FileTime keptTime = Files.getLastModifiedTime(keptFile);
 
