@@ -1,7 +1,6 @@
 package io.cellgate.workload.verify;
 
 import io.cellgate.workload.verify.history.Step;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -41,15 +40,19 @@ final class KeySpace {
 
     /** Returns appends of new elements to {@code keyCount} different lists. */
     List<Step.Row> createAppends(int keyCount, RandomGenerator random) {
-      List<Step.Row> appends = new ArrayList<>();
-      for (long key : drawKeys(id, keyCount, random)) {
-        int number = appendCount.incrementAndGet();
-        if (number > MAX_ELEMENT_NUMBER) {
-          throw new IllegalStateException("group " + id + " has " + number + " appends");
-        }
-        appends.add(new Step.Row(key, Step.Row.formatElement(number)));
+      return drawKeys(id, keyCount, random).stream().map(this::createAppend).toList();
+    }
+
+    Step.Row createAppend(long key) {
+      int number = appendCount.incrementAndGet();
+      if (number > MAX_ELEMENT_NUMBER) {
+        throw new IllegalStateException("group " + id + " has " + number + " appends");
       }
-      return appends;
+      return new Step.Row(key, Step.Row.formatElement(number));
+    }
+
+    boolean isFull() {
+      return appendCount.get() >= APPENDS_PER_GROUP;
     }
   }
 
@@ -58,13 +61,17 @@ final class KeySpace {
 
   KeySpace(int activeGroupCount) {
     activeGroups = new Group[activeGroupCount];
-    Arrays.setAll(activeGroups, _ -> new Group(groupCount++));
+    Arrays.setAll(activeGroups, _ -> createGroup());
+  }
+
+  synchronized Group createGroup() {
+    return new Group(groupCount++);
   }
 
   synchronized Group drawActiveGroup(RandomGenerator random) {
     int index = (int) (Math.pow(random.nextDouble(), 2) * activeGroups.length);
-    if (activeGroups[index].appendCount.get() >= APPENDS_PER_GROUP) {
-      activeGroups[index] = new Group(groupCount++);
+    if (activeGroups[index].isFull()) {
+      activeGroups[index] = createGroup();
     }
     return activeGroups[index];
   }

@@ -4,7 +4,6 @@ import io.cellgate.workload.client.Statements;
 import io.cellgate.workload.verify.history.Step;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -28,8 +27,8 @@ public record ListTable(String database, int slotCount) {
     return database + ".lists";
   }
 
-  /** Creates the table, and returns the shard of each slot. May be repeated. */
-  List<Integer> createTable(Connection connection) throws SQLException {
+  /** May be repeated. */
+  void createTable(Connection connection) throws SQLException {
     Statements.execute(connection, "CREATE DATABASE IF NOT EXISTS " + database);
     Statements.execute(
         connection,
@@ -41,15 +40,14 @@ public record ListTable(String database, int slotCount) {
         ) PARTITION BY KEY (slot)\
         """
             .formatted(getName()));
-    List<Integer> shardsBySlot = new ArrayList<>();
-    for (long key = 0; key < slotCount; key++) {
-      shardsBySlot.addAll(
-          Statements.queryRows(
-              connection,
-              "EXPLAIN SELECT " + selectKeys(List.of(key)).text(),
-              row -> row.getInt("shards")));
-    }
-    return shardsBySlot;
+  }
+
+  int queryShard(Connection connection, long slot) throws SQLException {
+    return Statements.queryRows(
+            connection,
+            "EXPLAIN SELECT " + selectKeys(List.of(slot)).text(),
+            row -> row.getInt("shards"))
+        .getFirst();
   }
 
   /** Unordered lists of narrow rows run as cacheable point reads, and ordered ones as scans. */

@@ -59,6 +59,14 @@ final class OperationGenerator {
     session.runOperation(kind, () -> runReads(kind, groupId));
   }
 
+  void runAppend(Step.Row append) throws InterruptedException {
+    List<Step.Row> appends = List.of(append);
+    session.runOperation(Operation.Kind.AUTOCOMMIT_WRITE, () -> {
+      session.appendAndCommit(table.formatAppend(appends), appends);
+      return true;
+    });
+  }
+
   /** Returns the id of the group that it tried to write. */
   long runWrite(Operation.Kind kind) throws InterruptedException {
     drawIsolation(kind);

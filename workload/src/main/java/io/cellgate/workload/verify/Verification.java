@@ -35,6 +35,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs open-loop list-append traffic through every router, and records its history. */
@@ -48,6 +49,7 @@ public final class Verification {
   private static final Duration FINAL_READ_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration FINAL_READ_RETRY_DELAY = Duration.ofMillis(500);
   private static final Duration INDEX_REBUILD_INTERVAL = Duration.ofSeconds(30);
+  private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(5);
   private static final Duration TIGHT_STALENESS = Duration.ofMillis(700);
 
   /** {@code rate} is in operations per second, over all routers. */
@@ -83,6 +85,10 @@ public final class Verification {
     void onArrival(long intendedNanos) throws InterruptedException;
   }
 
+  private interface ClientOperation {
+    void run(Client client, long intendedNanos) throws InterruptedException;
+  }
+
   private final Target target;
   private final Options options;
   private final ListTable table;
@@ -105,11 +111,14 @@ public final class Verification {
   /** Runs the clients and {@code activities} in a new database, then reads every list. */
   public void recordHistory(Path file, List<Recording.Activity> activities)
       throws IOException, SQLException, InterruptedException {
-    List<Integer> shardsBySlot;
     try (RetryingConnection connection = target.openRetryingConnection()) {
-      shardsBySlot = connection.run(table::createTable);
+      connection.run(opened -> {
+        table.createTable(opened);
+        return true;
+      });
       GuardWorkload.createTables(connection, table.database());
     }
+    List<Integer> shardsBySlot = queryShardsBySlot();
     RunClock clock = new RunClock(System.nanoTime());
     History.Header header =
         new History.Header(
@@ -126,6 +135,7 @@ public final class Verification {
       tasks.add(() -> schemaChanges.run(recording));
       GuardWorkload guards = new GuardWorkload(target, recording, seeds.split());
       tasks.addAll(guards.createClients());
+      tasks.addAll(createSweepClients(recording, new ShardSweep(keySpace, header)));
       Tasks.runAll(tasks, List.of());
       // After this, a replica may miss nothing, and commits with an unknown outcome have ended.
       Thread.sleep(RecordingSession.DEFAULT_STALENESS);
@@ -144,6 +154,31 @@ public final class Verification {
         return true;
       });
     }
+  }
+
+  /** In parallel, because each EXPLAIN takes a round trip to another site. */
+  private List<Integer> queryShardsBySlot() throws SQLException, InterruptedException {
+    int[] shards = new int[table.slotCount()];
+    target.runInParallel(
+        IntStream.range(0, shards.length).boxed().toList(),
+        (connection, slot) ->
+            shards[slot] = connection.run(opened -> table.queryShard(opened, slot)));
+    return IntStream.of(shards).boxed().toList();
+  }
+
+  private List<Tasks.Task> createSweepClients(Recording recording, ShardSweep sweep) {
+    int routerCount = target.routers().size();
+    double rate = (double) target.shardCount() / SWEEP_INTERVAL.toSeconds() / routerCount;
+    ClientOperation operation =
+        (client, intendedNanos) -> {
+          if (client.prepareOperation(recording, AUTOCOMMIT_WRITE, intendedNanos)) {
+            client.generator().runAppend(sweep.createNextAppend());
+          }
+        };
+    return IntStream.range(0, routerCount)
+        .mapToObj(routerIndex -> createPool(recording, routerIndex, rate, 2, operation))
+        .flatMap(List::stream)
+        .toList();
   }
 
   /** Replica readers have their own connections, so that they go on while writers are blocked. */
@@ -167,13 +202,27 @@ public final class Verification {
     return clients;
   }
 
-  /** The pool keeps up while its operations take less than {@code busySeconds} on average. */
   private List<Tasks.Task> createPool(
       Recording recording,
       int routerIndex,
       double rate,
       double busySeconds,
       List<Operation.Kind> kinds) {
+    return createPool(recording, routerIndex, rate, busySeconds, (client, intendedNanos) -> {
+      Operation.Kind kind = kinds.get(client.random().nextInt(kinds.size()));
+      if (client.prepareOperation(recording, kind, intendedNanos)) {
+        client.generator().runOperation(kind);
+      }
+    });
+  }
+
+  /** The pool keeps up while its operations take less than {@code busySeconds} on average. */
+  private List<Tasks.Task> createPool(
+      Recording recording,
+      int routerIndex,
+      double rate,
+      double busySeconds,
+      ClientOperation operation) {
     ArrivalSchedule schedule = new ArrivalSchedule(() -> rate, 0);
     List<Tasks.Task> clients = new ArrayList<>();
     for (int i = 0; i < 4 + rate * busySeconds; i++) {
@@ -182,7 +231,7 @@ public final class Verification {
               recording,
               routerIndex,
               i % 10 == 9 ? TIGHT_STALENESS : RecordingSession.DEFAULT_STALENESS);
-      clients.add(() -> runClient(recording, client, schedule, kinds));
+      clients.add(() -> runClient(recording, client, schedule, operation));
     }
     return clients;
   }
@@ -241,19 +290,14 @@ public final class Verification {
   }
 
   private static void runClient(
-      Recording recording, Client client, ArrivalSchedule schedule, List<Operation.Kind> kinds)
+      Recording recording, Client client, ArrivalSchedule schedule, ClientOperation operation)
       throws InterruptedException {
     try (RecordingSession _ = client.session()) {
       forEachArrival(
           recording,
           schedule,
           client.random(),
-          intendedNanos -> {
-            Operation.Kind kind = kinds.get(client.random().nextInt(kinds.size()));
-            if (client.prepareOperation(recording, kind, intendedNanos)) {
-              client.generator().runOperation(kind);
-            }
-          });
+          intendedNanos -> operation.run(client, intendedNanos));
     }
   }
 

@@ -1,0 +1,43 @@
+package io.cellgate.cli.verify;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellgate.cli.harness.TestCluster;
+import io.cellgate.workload.verify.history.History;
+import io.cellgate.workload.verify.history.HistoryFile;
+import io.cellgate.workload.verify.history.Step;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A shard that {@code verify} never writes to seems to have an outage until the run ends. */
+class VerifyCoverageIT {
+  private static final int SHARD_COUNT = 32;
+
+  @Test
+  void writesToEveryShardAlthoughTheBusyGroupsHaveFewerLists(@TempDir Path directory)
+      throws IOException {
+    Path historyFile = directory.resolve("history.jsonl.gz");
+    try (TestCluster cluster = TestCluster.start(SHARD_COUNT)) {
+      // The run has too few transactions for its verdict on availability to mean anything.
+      cluster
+          .runCommand(
+              "verify",
+              "--duration=20s",
+              "--rate=10",
+              "--seed=1",
+              "--no-faults",
+              "--history=" + historyFile);
+    }
+
+    History history = HistoryFile.read(historyFile);
+    assertThat(history.clusterFailures()).isEmpty();
+    assertThat(
+            history.operations().stream()
+                .flatMap(operation -> operation.listRows(Step.Type.APPEND).stream())
+                .map(row -> history.header().getShard(row.key()))
+                .distinct())
+        .hasSize(SHARD_COUNT);
+  }
+}
