@@ -97,12 +97,12 @@ final class CatalogEditor {
     return build;
   }
 
-  /** Drops the indexes of {@code build} that are not readable, and returns it. */
+  /** Drops the indexes of {@code build} that were never readable, and returns it. */
   IndexBuild abortBuild(IndexBuild build) {
     CatalogTable table = objects.tables.get(build.tableId());
     if (table != null) {
       TableBuilder builder = new TableBuilder(table);
-      builder.removeIndexes(index -> build.includes(index) && !index.readable());
+      builder.removeIndexes(index -> build.includes(index) && !index.isEstablished());
       putTable(builder);
     }
     return build;

@@ -144,7 +144,7 @@ public final class DdlExecutor {
             },
             error -> {
               LOGGER.error(
-                  "Cannot rebuild indexes {} of table id {}; create them again: {}",
+                  "Cannot rebuild indexes {} of table id {}; delete any duplicates, and create them again: {}",
                   names,
                   build.tableId(),
                   error.getMessage());

@@ -169,7 +169,7 @@ final class TableBuilder {
         (defaultValue == null ? builder.dropDefault() : builder.setDefault(defaultValue)).build());
   }
 
-  /** Adds a write-only index. It replaces an unfinished one of the same name. */
+  /** Adds a write-only index. It replaces one of the same name that is unfinished, or damaged and equal. */
   void addKey(KeySpec key, boolean ifNotExists) {
     if (key.kind() == KeyKind.PRIMARY) {
       throw RowIdColumn.getFirstVisibleColumn(createDefinition()) > 0
@@ -177,9 +177,11 @@ final class TableBuilder {
           : SqlError.MULTIPLE_PRIMARY_KEYS.toException("Multiple primary key defined");
     }
     List<Integer> keyColumns = resolveKeyColumns(key);
-    String indexName = key.name() == null ? generateIndexName(keyColumns) : key.name();
+    boolean isUnique = key.kind() == KeyKind.UNIQUE;
+    String indexName = key.name() == null ? generateIndexName(keyColumns, isUnique) : key.name();
     IndexDefinition existing = findIndex(indexName);
-    if (existing != null && isUnfinished(existing)) {
+    boolean isRebuild = existing != null && isDamagedEquivalent(existing, keyColumns, isUnique);
+    if (existing != null && (isRebuild || isUnfinished(existing))) {
       indexes.remove(existing);
     } else if (existing != null && existing.isPrimary()) {
       throw SqlError.INVALID_INDEX_NAME.toException("Incorrect index name '" + indexName + "'");
@@ -194,8 +196,10 @@ final class TableBuilder {
             nextIndexId++,
             Names.checkName(indexName, SqlError.INVALID_INDEX_NAME, "index"),
             keyColumns,
-            key.kind() == KeyKind.UNIQUE,
-            false));
+            isUnique,
+            false,
+            isRebuild,
+            List.of()));
     TableRules.checkIndexCount(indexes.size());
   }
 
@@ -206,7 +210,7 @@ final class TableBuilder {
     }
     if (index != null && (index.unique() || !drop.isConstraint())) {
       indexes.remove(index);
-      hasDroppedKey |= index.readable();
+      hasDroppedKey |= index.isEstablished();
     } else if (!drop.ifExists()) {
       throw drop.isConstraint()
           ? SqlError.UNKNOWN_CONSTRAINT.toException(
@@ -319,15 +323,21 @@ final class TableBuilder {
 
   /** Returns whether an earlier statement is building {@code index}, or stopped building it. */
   private boolean isUnfinished(IndexDefinition index) {
-    return original != null && !index.readable() && index.id() < original.nextIndexId();
+    return original != null && !index.isEstablished() && index.id() < original.nextIndexId();
   }
 
-  private String generateIndexName(List<Integer> keyColumns) {
+  private static boolean isDamagedEquivalent(
+      IndexDefinition index, List<Integer> keyColumns, boolean isUnique) {
+    return index.damaged() && index.unique() == isUnique && index.columns().equals(keyColumns);
+  }
+
+  private String generateIndexName(List<Integer> keyColumns, boolean isUnique) {
     String baseName = columns.get(keyColumns.getFirst()).name();
     for (int suffix = 1; ; suffix++) {
       String candidate = suffix == 1 ? baseName : baseName + "_" + suffix;
       IndexDefinition existing = findIndex(candidate);
       if (existing == null
+          || isDamagedEquivalent(existing, keyColumns, isUnique)
           || (isUnfinished(existing)
               && (existing.columns().equals(keyColumns) || !existing.stagedColumns().isEmpty()))) {
         return candidate;

@@ -124,6 +124,34 @@ class CatalogRepairTest {
         .hasMessageContaining("Duplicate entry");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "CREATE UNIQUE INDEX by_code ON u (owner, code) | Duplicate entry",
+        "CREATE UNIQUE INDEX IF NOT EXISTS by_code ON u (owner, code) | Duplicate entry",
+        "CREATE INDEX by_code ON u (owner, code) | Duplicate key name",
+        "CREATE UNIQUE INDEX by_code ON u (owner, id, code) | Duplicate key name",
+      })
+  void failedAddKeyKeepsDamagedUniqueIndex(String statement, String expectedMessage) {
+    damageUniqueIndexWithDuplicates();
+
+    assertThatThrownBy(() -> database.run(statement)).hasMessageContaining(expectedMessage);
+
+    assertThatThrownBy(() -> database.run("INSERT INTO u VALUES (1, 3, 7)"))
+        .hasMessageContaining("'by_code' lost entries");
+  }
+
+  @Test
+  void unnamedKeyDoesNotReplaceDamagedUniqueIndex() {
+    damageUniqueIndexWithDuplicates("owner");
+
+    database.run("ALTER TABLE u ADD KEY (owner, code)");
+
+    assertThat(database.run("SHOW CREATE TABLE u").getFirst())
+        .contains("UNIQUE KEY `owner` ", "KEY `owner_2` ");
+  }
+
   private void runRebuilder(UniqueIndexRebuilder rebuilder, int seconds) {
     for (int second = 0; second < seconds; second++) {
       rebuilder.startOverdueRebuilds();
@@ -133,13 +161,17 @@ class CatalogRepairTest {
   }
 
   private void damageUniqueIndexWithDuplicates() {
+    damageUniqueIndexWithDuplicates("by_code");
+  }
+
+  private void damageUniqueIndexWithDuplicates(String indexName) {
     database.run("CREATE TABLE u (owner INT, id INT, code INT, PRIMARY KEY (owner, id))");
     IntStream.range(0, 30)
         .forEach(owner ->
             database.run("INSERT INTO u VALUES (%1$d, 1, 7), (%1$d, 2, 7)".formatted(owner)));
     savedEntries = IntStream.range(0, SHARD_COUNT).mapToObj(database.cluster::getEntries).toList();
     database.run("DELETE FROM u WHERE id = 2");
-    database.run("CREATE UNIQUE INDEX by_code ON u (owner, code)");
+    database.run("CREATE UNIQUE INDEX " + indexName + " ON u (owner, code)");
     revertShard(1);
 
     repairCatalog();
