@@ -3,6 +3,7 @@ package io.cellgate.cli.command;
 import io.cellgate.server.CommandException;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.Hosts;
+import io.cellgate.server.config.ProcessConfig;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -44,16 +45,31 @@ final class ProcessSelector {
 
   /** Returns those of {@link #selectIds} whose host is this machine. */
   List<String> selectLocalIds(ClusterConfig config) {
+    List<String> selected = selectIds(config);
     Map<String, Boolean> localHosts = new TreeMap<>();
-    List<String> selected =
-        selectIds(config).stream()
+    List<String> localIds =
+        selected.stream()
             .filter(id -> localHosts.computeIfAbsent(config.getProcess(id).host(), Hosts::isLocal))
             .toList();
-    if (selected.isEmpty()) {
-      throw new CommandException(
-          "no selected process is on this machine; run the command on "
-              + String.join(", ", localHosts.keySet()));
+    if (!localIds.isEmpty()) {
+      return localIds;
     }
-    return selected;
+    boolean mayBeBehindNat = mayBeBehindNat(config);
+    if (mayBeBehindNat && host != null) {
+      return selected;
+    }
+    throw new CommandException(
+        "no selected process is on this machine; run the command on "
+            + String.join(", ", localHosts.keySet())
+            + (mayBeBehindNat ? ". Behind NAT, name this machine with --host" : ""));
+  }
+
+  /** A machine that has the address of one host is certainly no other host. */
+  private static boolean mayBeBehindNat(ClusterConfig config) {
+    return !config.getSettings().listenAddress().isEmpty()
+        && config.getProcesses().stream()
+            .map(ProcessConfig::host)
+            .distinct()
+            .noneMatch(Hosts::isLocal);
   }
 }

@@ -21,14 +21,13 @@ class VerifyCoverageIT {
     Path historyFile = directory.resolve("history.jsonl.gz");
     try (TestCluster cluster = TestCluster.start(SHARD_COUNT)) {
       // The run has too few transactions for its verdict on availability to mean anything.
-      cluster
-          .runCommand(
-              "verify",
-              "--duration=20s",
-              "--rate=10",
-              "--seed=1",
-              "--no-faults",
-              "--history=" + historyFile);
+      cluster.runCommand(
+          "verify",
+          "--duration=20s",
+          "--rate=10",
+          "--seed=1",
+          "--no-faults",
+          "--history=" + historyFile);
     }
 
     History history = HistoryFile.read(historyFile);

@@ -169,7 +169,10 @@ final class TableBuilder {
         (defaultValue == null ? builder.dropDefault() : builder.setDefault(defaultValue)).build());
   }
 
-  /** Adds a write-only index. It replaces one of the same name that is unfinished, or damaged and equal. */
+  /**
+   * Adds a write-only index. It replaces one of the same name that is unfinished, or damaged and
+   * equal.
+   */
   void addKey(KeySpec key, boolean ifNotExists) {
     if (key.kind() == KeyKind.PRIMARY) {
       throw RowIdColumn.getFirstVisibleColumn(createDefinition()) > 0

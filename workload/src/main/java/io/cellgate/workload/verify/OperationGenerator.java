@@ -61,10 +61,12 @@ final class OperationGenerator {
 
   void runAppend(Step.Row append) throws InterruptedException {
     List<Step.Row> appends = List.of(append);
-    session.runOperation(Operation.Kind.AUTOCOMMIT_WRITE, () -> {
-      session.appendAndCommit(table.formatAppend(appends), appends);
-      return true;
-    });
+    session.runOperation(
+        Operation.Kind.AUTOCOMMIT_WRITE,
+        () -> {
+          session.appendAndCommit(table.formatAppend(appends), appends);
+          return true;
+        });
   }
 
   /** Returns the id of the group that it tried to write. */

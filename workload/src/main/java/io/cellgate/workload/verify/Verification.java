@@ -208,12 +208,17 @@ public final class Verification {
       double rate,
       double busySeconds,
       List<Operation.Kind> kinds) {
-    return createPool(recording, routerIndex, rate, busySeconds, (client, intendedNanos) -> {
-      Operation.Kind kind = kinds.get(client.random().nextInt(kinds.size()));
-      if (client.prepareOperation(recording, kind, intendedNanos)) {
-        client.generator().runOperation(kind);
-      }
-    });
+    return createPool(
+        recording,
+        routerIndex,
+        rate,
+        busySeconds,
+        (client, intendedNanos) -> {
+          Operation.Kind kind = kinds.get(client.random().nextInt(kinds.size()));
+          if (client.prepareOperation(recording, kind, intendedNanos)) {
+            client.generator().runOperation(kind);
+          }
+        });
   }
 
   /** The pool keeps up while its operations take less than {@code busySeconds} on average. */
