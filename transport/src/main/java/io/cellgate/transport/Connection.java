@@ -28,6 +28,11 @@ public interface Connection {
   /** Returns false while so much is queued that optional senders should wait; true once closed. */
   boolean isWritable();
 
+  /** Returns whether the replies that a node has queued for all routers leave room for one more. */
+  default boolean canQueue(long messageBytes) {
+    return true;
+  }
+
   /** Closes the connection. The handler's {@code onClose} follows later, not within this call. */
   void close();
 

@@ -172,6 +172,11 @@ final class SharedConnection implements Connection.Handler {
     }
 
     @Override
+    public boolean canQueue(long messageBytes) {
+      return detached || requireNonNull(connection).canQueue(messageBytes);
+    }
+
+    @Override
     public void close() {
       if (!detached) {
         sendFrame(id, Kind.CLOSE, _ -> {});

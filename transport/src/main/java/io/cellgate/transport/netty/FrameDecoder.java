@@ -27,6 +27,14 @@ final class FrameDecoder {
     /** Returns the largest legal payload of the next frame. */
     int getMaxFrameBytes();
 
+    /** Returns whether an incomplete frame may be allocated whole. Repeated after each read. */
+    default boolean tryReserveFrame(int frameBytes) {
+      return true;
+    }
+
+    /** Runs after the read that completes a frame of earlier reads. */
+    default void releaseFrame() {}
+
     void onFrame(ByteReader payload);
 
     void onKeepalive(boolean isPeerIdle);
@@ -73,12 +81,21 @@ final class FrameDecoder {
       frameOffset = input.getOffset();
     }
     int remainingBytes = endOffset - frameOffset;
+    if (pending != null && frameOffset > 0) {
+      receiver.releaseFrame();
+    }
+    int spareBytes =
+        missingBytes > 0 && receiver.tryReserveFrame(remainingBytes + missingBytes)
+            ? missingBytes + Math.min(missingBytes, MAX_READ_BYTES)
+            : 0;
     if (remainingBytes == 0) {
       partialFrame = null;
     } else if (pending == null || frameOffset > 0) {
       partialFrame =
-          new ByteWriter(remainingBytes + missingBytes + Math.min(missingBytes, MAX_READ_BYTES))
+          new ByteWriter(remainingBytes + spareBytes)
               .writeRaw(input.getBuffer(), frameOffset, remainingBytes);
+    } else {
+      pending.ensureCapacity(spareBytes);
     }
   }
 

@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * Delays what arrives from another site, and holds it during a partition. The end of the stream is
@@ -22,6 +23,7 @@ final class InjectedLink {
   private final EventLoop loop;
   private final long delayNanos;
   private final BooleanSupplier isPartitioned;
+  private final LongSupplier limitBytes;
   private final Consumer<Boolean> setReading;
   private final Queue<Delivery> deliveries = new ArrayDeque<>();
   private long heldBytes;
@@ -31,10 +33,12 @@ final class InjectedLink {
       EventLoop loop,
       long delayNanos,
       BooleanSupplier isPartitioned,
+      LongSupplier limitBytes,
       Consumer<Boolean> setReading) {
     this.loop = loop;
     this.delayNanos = delayNanos;
     this.isPartitioned = isPartitioned;
+    this.limitBytes = limitBytes;
     this.setReading = setReading;
   }
 
@@ -44,13 +48,17 @@ final class InjectedLink {
     heldBytes += byteCount;
     if (!timerPending) {
       runDueDeliveries();
-    } else if (heldBytes > MAX_HELD_BYTES) {
+    } else if (isFull()) {
       setReading.accept(false);
     }
   }
 
   void discardDeliveries() {
     deliveries.clear();
+  }
+
+  private boolean isFull() {
+    return heldBytes > Math.min(MAX_HELD_BYTES, limitBytes.getAsLong());
   }
 
   private void runDueDeliveries() {
@@ -66,7 +74,7 @@ final class InjectedLink {
       }
       deliveries.remove();
       heldBytes -= next.byteCount();
-      setReading.accept(heldBytes <= MAX_HELD_BYTES);
+      setReading.accept(!isFull());
       next.action().run();
     }
     timerPending = false;

@@ -38,6 +38,8 @@ abstract sealed class NettyConnection extends ChannelInboundHandlerAdapter
   private boolean authenticated;
   private boolean closed;
   private boolean flushPending;
+  private boolean waitsForMemory;
+  private boolean isLinkFull;
   private long handshakeNanos;
 
   NettyConnection(NettyNetwork network, @Nullable Handler handler) {
@@ -67,6 +69,33 @@ abstract sealed class NettyConnection extends ChannelInboundHandlerAdapter
   public final boolean isWritable() {
     return outbound.getSize() < WRITABLE_LIMIT_BYTES
         && (channel == null || !authenticated || closed || channel.isWritable());
+  }
+
+  @Override
+  public final boolean canQueue(long messageBytes) {
+    return network.getRequestBuffers().canQueueReply(messageBytes);
+  }
+
+  /** Returns the bytes that are not yet in the socket. */
+  final long getQueuedBytes() {
+    if (channel == null || !channel.isActive()) {
+      return outbound.getSize();
+    }
+    return outbound.getSize()
+        + (channel.isWritable()
+            ? Math.max(0, NettyNetwork.WATER_MARK.high() - channel.bytesBeforeUnwritable())
+            : NettyNetwork.WATER_MARK.low() + channel.bytesBeforeWritable());
+  }
+
+  final void setWaitsForMemory(boolean waits) {
+    waitsForMemory = waits;
+    updateAutoRead();
+  }
+
+  private void updateAutoRead() {
+    if (channel != null) {
+      channel.config().setAutoRead(!waitsForMemory && !isLinkFull);
+    }
   }
 
   @Override
@@ -149,10 +178,10 @@ abstract sealed class NettyConnection extends ChannelInboundHandlerAdapter
               network.getLoop(),
               links.getOneWayDelayNanos(),
               () -> links.isPartitioned(local.site(), peer.site()),
+              () -> network.getRequestBuffers().getLinkLimitBytes(this),
               reading -> {
-                if (channel != null) {
-                  channel.config().setAutoRead(reading);
-                }
+                isLinkFull = !reading;
+                updateAutoRead();
               });
     }
   }
@@ -179,6 +208,9 @@ abstract sealed class NettyConnection extends ChannelInboundHandlerAdapter
       }
       writeToChannel(outbound);
       outbound.truncate(0);
+      if (outbound.getBuffer().length > WRITABLE_LIMIT_BYTES) {
+        outbound = new ByteWriter(RETAINED_BUFFER_BYTES);
+      }
     }
   }
 
@@ -190,6 +222,10 @@ abstract sealed class NettyConnection extends ChannelInboundHandlerAdapter
             && channel.isActive()
             && network.getCredentials().tls() != null;
     liveness.addElapsed(isInTlsHandshake ? 0 : elapsedNanos);
+    if (waitsForMemory) {
+      // This end has stopped reading, so the peer's silence means nothing.
+      liveness.recordReceive(false);
+    }
     if (liveness.isPeerUnresponsive()) {
       abort("the peer was unresponsive for " + liveness.getTimeoutNanos() / 1_000_000 + " ms");
     } else if (!authenticated) {
@@ -214,6 +250,16 @@ abstract sealed class NettyConnection extends ChannelInboundHandlerAdapter
   @Override
   public final int getMaxFrameBytes() {
     return authenticated ? MAX_MESSAGE_BYTES : Handshake.MAX_FRAME_BYTES;
+  }
+
+  @Override
+  public final boolean tryReserveFrame(int frameBytes) {
+    return !closed && network.getRequestBuffers().tryReserveFrame(this, frameBytes);
+  }
+
+  @Override
+  public final void releaseFrame() {
+    network.getRequestBuffers().releaseFrame(this);
   }
 
   @Override

@@ -38,6 +38,7 @@ public final class NettyNetwork implements Network {
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyNetwork.class);
   private static final int MAX_CONNECTION_COUNT = 16_384;
   private static final int READ_BUFFER_BYTES = 64 << 10;
+  private static final int REQUEST_BUFFER_HEAP_DIVISOR = 16;
   private static final long FAILURE_LOG_INTERVAL_NANOS = SECONDS.toNanos(1);
 
   private static final long MIN_TICK_NANOS = MILLISECONDS.toNanos(180);
@@ -49,6 +50,7 @@ public final class NettyNetwork implements Network {
   private final CoalescedTimer tickTimer;
   private final Credentials credentials;
   private final InstanceRegistry instances;
+  private final RequestBuffers requestBuffers;
   private final Map<Service, Function<Connection, Connection.Handler>> acceptors =
       new EnumMap<>(Service.class);
   private final Set<NettyConnection> connections = new LinkedHashSet<>();
@@ -66,6 +68,12 @@ public final class NettyNetwork implements Network {
 
   /** Creates the only network of a node. */
   public NettyNetwork(NettyEventLoop loop, Credentials credentials, InstanceRegistry instances) {
+    this(loop, credentials, instances, Runtime.getRuntime().maxMemory() / REQUEST_BUFFER_HEAP_DIVISOR);
+  }
+
+  NettyNetwork(
+      NettyEventLoop loop, Credentials credentials, InstanceRegistry instances, long requestBufferBytes) {
+    this.requestBuffers = new RequestBuffers(requestBufferBytes);
     this.loop = loop;
     this.instances = instances;
     this.credentials = credentials;
@@ -136,6 +144,10 @@ public final class NettyNetwork implements Network {
     return instances;
   }
 
+  RequestBuffers getRequestBuffers() {
+    return requestBuffers;
+  }
+
   Credentials getCredentials() {
     return credentials;
   }
@@ -151,6 +163,7 @@ public final class NettyNetwork implements Network {
 
   void removeConnection(NettyConnection connection) {
     connections.remove(connection);
+    requestBuffers.removeConnection(connection);
   }
 
   void reportFailure(String peerId, String reason) {

@@ -3,6 +3,7 @@ package io.cellgate.transport.netty;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.codec.ByteReader;
+import io.cellgate.transport.Service;
 import io.netty.handler.ssl.SslHandler;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,9 @@ final class ServerConnection extends NettyConnection {
       }
       completeHandshake();
       if (!isClosed()) {
+        if (hello.service() == Service.SHARD) {
+          network.getRequestBuffers().addConnection(this);
+        }
         setHandler(requireNonNull(network.findAcceptor(hello.service())).apply(this));
       }
       return;

@@ -1,0 +1,152 @@
+package io.cellgate.transport.netty;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.transport.Connection;
+import io.cellgate.transport.Service;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** All connections on which a node receives requests share one budget. */
+@Timeout(120)
+class RequestBuffersTest {
+  private static final int LIMIT_BYTES = 32 << 20;
+  private static final int FRAME_BYTES = 24 << 20;
+  private static final int CLOSED = -1;
+
+  private final BlockingQueue<Throwable> fatalErrors = new LinkedBlockingQueue<>();
+  private final BlockingQueue<Integer> requestSizes = new LinkedBlockingQueue<>();
+  private final BlockingQueue<Integer> replySizes = new LinkedBlockingQueue<>();
+  private final BlockingQueue<Connection> accepted = new LinkedBlockingQueue<>();
+  private final Map<String, Peer> peers = new ConcurrentHashMap<>();
+  private final EventLoops loops = new EventLoops("test", 1, fatalErrors::add);
+  private final NettyEventLoop loop = loops.getLoops().getFirst();
+
+  @BeforeEach
+  void startNode() throws IOException {
+    NettyNetwork node =
+        new NettyNetwork(loop, createCredentials("node"), InstanceRegistry.NONE, LIMIT_BYTES);
+    node.listen(
+        Service.SHARD,
+        connection -> {
+          accepted.add(connection);
+          return createHandler(requestSizes);
+        });
+    int port = node.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+    peers.put("node", new Peer("node", "a", "127.0.0.1", port, Set.of(), 0));
+    peers.put("local", new Peer("local", "a", "127.0.0.1", 0, Set.of(), 0));
+    peers.put("remote", new Peer("remote", "b", "127.0.0.1", 0, Set.of(), 0));
+  }
+
+  @AfterEach
+  void stopLoops() {
+    loops.close();
+    assertThat(fatalErrors).isEmpty();
+  }
+
+  @Test
+  void largeRequestWaitsForAnUnfinishedOneWithoutTimingOutAndSmallRequestDoesNot()
+      throws Exception {
+    NettyConnection slow = openConnection("local");
+    NettyConnection waiting = openConnection("remote");
+    NettyConnection small = openConnection("local");
+    // The keepalives of this connection now count as bytes of its frame.
+    loop.callAndWait(() ->
+        slow.getChannel()
+            .writeAndFlush(
+                Unpooled.wrappedBuffer(new ByteWriter().writeInt(FRAME_BYTES).toByteArray())));
+    sendMessage(small, 1);
+    assertThat(requestSizes.take()).isEqualTo(1);
+
+    sendMessage(waiting, FRAME_BYTES);
+    sendMessage(small, 2);
+    assertThat(requestSizes.take()).isEqualTo(2);
+    assertThat(requestSizes.poll(2 * Connection.LIVENESS_TIMEOUT_NANOS, NANOSECONDS)).isNull();
+
+    loop.execute(slow::close);
+    assertThat(List.of(requestSizes.take(), requestSizes.take()))
+        .containsExactlyInAnyOrder(CLOSED, FRAME_BYTES);
+  }
+
+  @Test
+  void requestsAboveTheLimitArriveOneAtATime() throws Exception {
+    List<Connection> clients = new ArrayList<>();
+    for (String id : List.of("local", "remote", "local")) {
+      clients.add(openConnection(id));
+    }
+    clients.forEach(client -> sendMessage(client, LIMIT_BYTES + 1));
+
+    for (int index = 0; index < clients.size(); index++) {
+      assertThat(requestSizes.take()).isEqualTo(LIMIT_BYTES + 1);
+    }
+  }
+
+  @Test
+  void replyQueuedForOneConnectionCountsForAnotherUntilItIsSent() throws Exception {
+    openConnection("local");
+    openConnection("local");
+    Connection first = accepted.take();
+    Connection second = accepted.take();
+
+    List<Boolean> answers =
+        loop.callAndWait(() -> {
+          boolean fitsAlone = second.canQueue(2L * LIMIT_BYTES);
+          first.send(writer -> writer.writeRaw(new byte[FRAME_BYTES]));
+          return List.of(fitsAlone, second.canQueue(FRAME_BYTES), second.canQueue(1 << 20));
+        });
+
+    assertThat(answers).containsExactly(true, false, true);
+    assertThat(replySizes.take()).isEqualTo(FRAME_BYTES);
+    assertThat(loop.callAndWait(() -> second.canQueue(FRAME_BYTES))).isTrue();
+  }
+
+  private NettyConnection openConnection(String id) throws InterruptedException {
+    NettyNetwork network = new NettyNetwork(loop, createCredentials(id));
+    Connection connection =
+        loop.callAndWait(() -> network.connect("node", Service.SHARD, createHandler(replySizes)));
+    sendMessage(connection, 0);
+    assertThat(requestSizes.take()).isZero();
+    return (NettyConnection) connection;
+  }
+
+  private void sendMessage(Connection connection, int byteCount) {
+    loop.execute(() -> connection.send(writer -> writer.writeRaw(new byte[byteCount])));
+  }
+
+  private Credentials createCredentials(String id) {
+    return new Credentials(
+        1, id, peers, "secret".getBytes(UTF_8), null, InjectedLinks.create(Duration.ofMillis(2)));
+  }
+
+  private static Connection.Handler createHandler(BlockingQueue<Integer> sizes) {
+    return new Connection.Handler() {
+      @Override
+      public void onMessage(ByteReader message) {
+        sizes.add(message.getRemaining());
+      }
+
+      @Override
+      public void onClose() {
+        sizes.add(CLOSED);
+      }
+    };
+  }
+}
