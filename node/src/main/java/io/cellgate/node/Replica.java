@@ -283,7 +283,7 @@ public final class Replica {
     if (primary != null) {
       primary.onApplied();
     } else if (index >= firstIndexOfTerm) {
-      primary = new PrimaryTerm(context, topology, network);
+      primary = new PrimaryTerm(context, topology, network, requestMemory);
     }
     return true;
   }

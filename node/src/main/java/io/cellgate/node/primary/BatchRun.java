@@ -1,5 +1,6 @@
 package io.cellgate.node.primary;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cellgate.core.error.ClusterError;
@@ -297,6 +298,11 @@ final class BatchRun {
       pollForQuorum();
       return;
     }
+    int resultBytes = Call.countOutputBytes(pages);
+    if (!term.tryHoldResult(transaction.dependencyIndex, resultBytes)) {
+      term.abort(transaction, Call.createResultRefusal(resultBytes));
+      return;
+    }
     List<TransactionView> views = split == null || error != null ? List.of(view) : split.getViews();
     views.forEach(partView -> partView.keepReads(request.batch()));
     stopBatch();
@@ -359,6 +365,10 @@ final class BatchRun {
     return guards;
   }
 
+  LockRequest getAwaitedLock() {
+    return requireNonNull(awaitedLock);
+  }
+
   /** Returns the owners that this batch waits for. */
   List<LockOwner> findAwaitedOwners() {
     return awaitedLock == null
@@ -397,25 +407,15 @@ final class BatchRun {
   }
 
   private void awaitMemory(Suspension.OnMemory suspension) {
-    scheduleRetry(
-        ClusterError.OVERLOADED,
-        "is receiving more writes than its memory holds",
-        () -> {
-          if (suspension.isStillFull()) {
-            awaitMemory(suspension);
-          } else {
-            runBatch();
-          }
-        });
+    Reply refusal =
+        createRefusal(ClusterError.OVERLOADED, "is receiving more writes than its memory holds");
+    wakeup = term.getAdmission(suspension.isBulk()).enqueue(transaction.owner.id, this::runBatch);
+    timer = context.loop().schedule(getRemainingNanos(), () -> term.abort(transaction, refusal));
   }
 
   private void scheduleRetry(ClusterError timeoutError, String cause) {
-    scheduleRetry(timeoutError, cause, this::runBatch);
-  }
-
-  private void scheduleRetry(ClusterError timeoutError, String cause, Runnable retry) {
     if (getRemainingNanos() > 0) {
-      timer = context.loop().schedule(POLL_INTERVAL_NANOS, retry);
+      timer = context.loop().schedule(POLL_INTERVAL_NANOS, this::runBatch);
     } else {
       term.abort(transaction, createRefusal(timeoutError, cause));
     }

@@ -1,5 +1,6 @@
 package io.cellgate.node.primary;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.error.ClusterError;
@@ -11,6 +12,7 @@ import io.cellgate.transport.protocol.TransactionId;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 
@@ -22,6 +24,9 @@ import java.util.SplittableRandom;
  * <p>After its first hops, a probe stops at a transaction whose pseudorandom priority is above its
  * initiator's (Chang and Roberts). A chain of n waiters thus costs n log n steps instead of n², and
  * the member with the highest priority still finds a cycle of any length with its next probe.
+ *
+ * <p>A step to many holders is wide. Its rate is limited, since w waiters for a row with h holders
+ * make w × h edges. The probe of a holder finds a cycle with one wide step without that delay.
  */
 final class DeadlockDetector {
   /** A probe visits a transaction once in this time, or it would multiply in others' cycles. */
@@ -30,23 +35,29 @@ final class DeadlockDetector {
   /** Cycles that are no longer than this are found by any member's probe, and so at once. */
   private static final int INITIAL_HOPS = 8;
 
+  private static final int MAX_NARROW_STEP_EDGES = 16;
+
   private record Visit(long probeId, TransactionId transactionId) {}
 
   private record Step(OpenTransaction waiter, DeadlockProbe probe) {}
 
   private final NodeContext context;
   private final PrimaryTerm term;
+  private final WideStepLimit wideSteps;
   private Set<Visit> visits = new HashSet<>();
   private Set<Visit> previousVisits = new HashSet<>();
 
   DeadlockDetector(NodeContext context, PrimaryTerm term) {
     this.context = context;
     this.term = term;
+    this.wideSteps = new WideStepLimit(context.loop());
   }
 
   /** Searches for a cycle through {@code waiter}, which waits for a lock here. */
   void startProbe(OpenTransaction waiter) {
-    followEdges(waiter, createProbe(waiter.owner.id, INITIAL_HOPS));
+    if (!wideSteps.isQueued(createStepKey(waiter.owner.id, waiter))) {
+      followEdges(waiter, createProbe(waiter.owner.id, INITIAL_HOPS));
+    }
   }
 
   /** Searches for a cycle through {@code holder}, which got a lock and may wait on other shards. */
@@ -60,11 +71,7 @@ final class DeadlockDetector {
     addStep(steps, transaction, probe);
     while (!steps.isEmpty()) {
       Step step = steps.remove();
-      BatchRun batch = step.waiter().running;
-      if (batch == null) {
-        continue;
-      }
-      for (LockOwner owner : batch.findAwaitedOwners()) {
+      for (LockOwner owner : selectBlockers(step)) {
         OpenTransaction blocker = term.findTransaction(owner);
         if (blocker != null && !followEdge(steps, step, blocker)) {
           // The remaining steps may have passed through the victim.
@@ -72,6 +79,34 @@ final class DeadlockDetector {
         }
       }
     }
+  }
+
+  /** A wide step without a permit goes only to the initiator, or to a few that wait here too. */
+  private List<LockOwner> selectBlockers(Step step) {
+    BatchRun batch = step.waiter().running;
+    List<LockOwner> owners = batch == null ? List.of() : batch.findAwaitedOwners();
+    TransactionId initiator = step.probe().initiator();
+    boolean followsKnownCycle = step.probe().remainingHops() > INITIAL_HOPS;
+    if (owners.size() <= MAX_NARROW_STEP_EDGES || followsKnownCycle) {
+      return owners;
+    }
+    List<LockOwner> initiators = owners.stream().filter(owner -> owner.id.equals(initiator)).toList();
+    if (!initiators.isEmpty()) {
+      return initiators;
+    }
+    return wideSteps.tryAcquire(createStepKey(initiator, step.waiter()), owners.size())
+        ? owners
+        : owners.stream().filter(this::hasRunningBatch).limit(MAX_NARROW_STEP_EDGES).toList();
+  }
+
+  private boolean hasRunningBatch(LockOwner owner) {
+    OpenTransaction transaction = term.findTransaction(owner);
+    return transaction != null && transaction.running != null;
+  }
+
+  private static WideStepLimit.Key createStepKey(TransactionId initiator, OpenTransaction waiter) {
+    return new WideStepLimit.Key(
+        initiator, waiter.owner.id, requireNonNull(waiter.running).getAwaitedLock());
   }
 
   /** Returns false if the edge closes a cycle, and a victim is rolled back. */

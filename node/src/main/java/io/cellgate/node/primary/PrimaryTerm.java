@@ -8,6 +8,7 @@ import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.topology.Topology;
 import io.cellgate.node.service.Call;
 import io.cellgate.node.service.NodeContext;
+import io.cellgate.node.service.RequestMemory;
 import io.cellgate.transport.Connection;
 import io.cellgate.transport.Network;
 import io.cellgate.transport.protocol.Reply;
@@ -43,8 +44,11 @@ public final class PrimaryTerm {
   private static final long LARGE_RESULT_WINDOW_NANOS = SECONDS.toNanos(5);
 
   private final NodeContext context;
+  private final RequestMemory requestMemory;
   private final LockTable locks;
   private final CommitParticipant commits;
+  private final WriteAdmission smallAdmission;
+  private final WriteAdmission bulkAdmission;
   private final InDoubtRecovery recovery;
   private final ResolveReports resolveReports;
   private final OutcomeCollector outcomeCollector;
@@ -58,11 +62,14 @@ public final class PrimaryTerm {
 
   private long largeResultExpiryNanoTime;
 
-  public PrimaryTerm(NodeContext context, Topology topology, Network network) {
+  public PrimaryTerm(NodeContext context, Topology topology, Network network, RequestMemory requestMemory) {
     this.context = context;
+    this.requestMemory = requestMemory;
     this.largeResultExpiryNanoTime = context.loop().nanoTime();
     this.locks = new LockTable(context.loop()::executeAfterIo);
     this.commits = new CommitParticipant(context, locks);
+    this.smallAdmission = new WriteAdmission(context, commits, /* isBulk= */ false);
+    this.bulkAdmission = new WriteAdmission(context, commits, /* isBulk= */ true);
     this.recovery = new InDoubtRecovery(context, topology, network, commits);
     this.historyLeases = new HistoryLeases(context.loop());
     this.deadlockDetector = new DeadlockDetector(context, this);
@@ -311,6 +318,18 @@ public final class PrimaryTerm {
     return locks.getCount();
   }
 
+  /** Charges a result that waits for the entry {@code index}, or returns false if it does not fit. */
+  boolean tryHoldResult(long index, int resultBytes) {
+    if (index <= context.state().getApplied().index()) {
+      return true;
+    }
+    Runnable releaseMemory = requestMemory.tryReserve(resultBytes);
+    if (releaseMemory != null) {
+      commits.whenApplied(index, releaseMemory, releaseMemory);
+    }
+    return releaseMemory != null;
+  }
+
   void recordResult(Reply result) {
     if (result instanceof Reply.Rows rows && rows.page().output().length > MAX_SMALL_RESULT_BYTES) {
       largeResultExpiryNanoTime = context.loop().nanoTime() + LARGE_RESULT_WINDOW_NANOS;
@@ -327,6 +346,10 @@ public final class PrimaryTerm {
 
   LockTable getLocks() {
     return locks;
+  }
+
+  WriteAdmission getAdmission(boolean isBulk) {
+    return isBulk ? bulkAdmission : smallAdmission;
   }
 
   DeadlockDetector getDeadlockDetector() {

@@ -30,13 +30,8 @@ import org.jspecify.annotations.Nullable;
  * {@link #keepReads} and {@link #keepWrites}, so a run that is suspended leaves only its locks.
  */
 final class TransactionView implements ShardView {
-  /** A transaction larger than this waits for memory before small ones do. */
-  private static final long BULK_BYTES = 32 << 10;
-
-  /** Bulk writes wait above this, since the shard's freshness and other writes queue behind it. */
-  private static final long MAX_UNAPPLIED_BYTES = 24 << 20;
-
   private final NodeContext context;
+  private final PrimaryTerm term;
   private final CommitParticipant commits;
   private final OpenTransaction transaction;
   private final VersionStore versions;
@@ -49,6 +44,7 @@ final class TransactionView implements ShardView {
 
   TransactionView(NodeContext context, PrimaryTerm term, OpenTransaction transaction) {
     this.context = context;
+    this.term = term;
     this.commits = term.getCommits();
     this.transaction = transaction;
     this.versions = context.state().getVersions();
@@ -193,24 +189,11 @@ final class TransactionView implements ShardView {
 
   private void addWrite(Write write) {
     writes.add(write);
-    boolean isBulk = writes.getTransactionBytes() > BULK_BYTES;
-    if (isFull(context, commits, isBulk)) {
-      throw createSuspension(context, commits, isBulk);
+    boolean isBulk = writes.getTransactionBytes() > WriteAdmission.BULK_BYTES;
+    if (term.getAdmission(isBulk).isBlocked(transaction.owner.id)) {
+      throw new Suspension.OnMemory(isBulk);
     }
     current.lockKey(new LockRequest(write.key(), LockMode.EXCLUSIVE, write.value() != null));
-  }
-
-  private static boolean isFull(NodeContext context, CommitParticipant commits, boolean isBulk) {
-    long unappliedBytes = commits.getUnappliedBytes();
-    return (isBulk && unappliedBytes > MAX_UNAPPLIED_BYTES)
-        || context.state().getVersions().getMemoryBytes() + unappliedBytes
-            > context.historyMemory().getLimitBytes(isBulk ? 1 : 2);
-  }
-
-  /** Static, so that a waiting batch does not keep this view's discarded writes. */
-  private static Suspension createSuspension(
-      NodeContext context, CommitParticipant commits, boolean isBulk) {
-    return new Suspension.OnMemory(() -> isFull(context, commits, isBulk));
   }
 
   private byte @Nullable [] readAtSnapshot(byte[] key, long uncertaintyLimit) {

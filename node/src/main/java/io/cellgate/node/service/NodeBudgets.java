@@ -19,6 +19,7 @@ import io.cellgate.replication.consensus.RateLimiter;
  * @param blockingTasks threads for the replicas' disk work. The log's writer is not among them, so
  *     that it never waits for one
  * @param stateImports replicas that receive their shard's whole state
+ * @param wideProbeSteps deadlock probes that pass from one waiter to many holders
  * @param stateSendRate the bytes of the states that this node sends
  */
 public record NodeBudgets(
@@ -37,6 +38,7 @@ public record NodeBudgets(
     ConcurrencyLimit snapshotScans,
     ConcurrencyLimit snapshotCopies,
     ConcurrencyLimit stateImports,
+    ConcurrencyLimit wideProbeSteps,
     RateLimiter stateSendRate) {
   private static final long MAX_UNFLUSHED_LOG_BYTES = 256 << 20;
   private static final long MIN_SMALL_OBJECT_BYTES = 1 << 20;
@@ -66,6 +68,7 @@ public record NodeBudgets(
         new ConcurrencyLimit(MAX_SNAPSHOT_SCANS),
         new ConcurrencyLimit(MAX_SNAPSHOT_COPIES),
         new ConcurrencyLimit(MAX_STATE_IMPORTS),
+        new ConcurrencyLimit(1),
         new RateLimiter(STATE_SEND_BYTES_PER_SECOND, nanoTime));
   }
 }

@@ -1,7 +1,6 @@
 package io.cellgate.node.state;
 
 import io.cellgate.core.shard.LockMode;
-import java.util.function.BooleanSupplier;
 
 /** Unwinds a program that must wait. The node runs it again from the start, holding no thread. */
 @SuppressWarnings("serial") // Never serialized.
@@ -56,15 +55,14 @@ public abstract sealed class Suspension extends RuntimeException {
 
   /** More writes would exceed the memory for recent versions, or the log's unapplied bytes. */
   public static final class OnMemory extends Suspension {
-    private final transient BooleanSupplier isFull;
+    private final boolean isBulk;
 
-    public OnMemory(BooleanSupplier isFull) {
-      this.isFull = isFull;
+    public OnMemory(boolean isBulk) {
+      this.isBulk = isBulk;
     }
 
-    /** Returns whether the program would suspend again, which can be costly to find out. */
-    public boolean isStillFull() {
-      return isFull.getAsBoolean();
+    public boolean isBulk() {
+      return isBulk;
     }
   }
 }

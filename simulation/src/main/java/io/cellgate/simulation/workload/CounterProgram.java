@@ -40,7 +40,10 @@ public final class CounterProgram implements ShardProgram {
     GET_WITHOUT_MATCH,
 
     /** Stores {@link #LARGE_VALUE_BYTES} under a key that no sum reads. */
-    PUT_LARGE;
+    PUT_LARGE,
+
+    /** Like {@link #GET_FOR_SHARE}, with {@link #LARGE_VALUE_BYTES} of padding in its output. */
+    GET_LARGE_FOR_SHARE;
 
     /** The sums ignore {@code counter}. */
     public ShardRequest createRequest(int shard, int counter) {
@@ -76,7 +79,7 @@ public final class CounterProgram implements ShardProgram {
                   view, new Locking(LockMode.EXCLUSIVE, Locking.WaitPolicy.WAIT_IF_MATCHING));
           case SCAN_WITHOUT_MATCH -> countScannedCounters(view);
           case GET_WITHOUT_MATCH -> countCountersBelow(view, counter);
-          case GET_FOR_SHARE ->
+          case GET_FOR_SHARE, GET_LARGE_FOR_SHARE ->
               lockCounter(
                   view, key, view.getLockingReader().get(key, Locking.SHARED), Locking.SHARED);
           case PUT_LARGE -> {
@@ -91,6 +94,9 @@ public final class CounterProgram implements ShardProgram {
             yield value;
           }
         });
+    if (action == Action.GET_LARGE_FOR_SHARE) {
+      output.writeRaw(new byte[LARGE_VALUE_BYTES]);
+    }
     return null;
   }
 

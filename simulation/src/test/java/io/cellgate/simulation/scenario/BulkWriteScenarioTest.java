@@ -11,7 +11,6 @@ import io.cellgate.simulation.workload.CounterProgram;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A primary admits bulk writes only as fast as it replicates them. */
 @OneReplicaPerNode
@@ -44,9 +43,6 @@ final class BulkWriteScenarioTest extends Scenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F47: writes that wait for memory poll for it, in no order",
-      withExceptions = AssertionError.class)
   void waitingWritesAreAdmittedOldestFirst() {
     startBacklog();
     List<ScriptedTransaction> waiters = new ArrayList<>();
@@ -65,7 +61,22 @@ final class BulkWriteScenarioTest extends Scenario {
     }
     waiters.forEach(ScriptedTransaction::close);
 
-    assertThat(finishOrder).isSorted();
+    assertThat(finishOrder).hasSameSizeAs(waiters).isSorted();
+  }
+
+  @Test
+  void admittedWriteThatWaitsForALockBlocksNoYoungerWrite() {
+    ScriptedTransaction older = begin();
+    runForMillis(10);
+    ScriptedTransaction holder = begin();
+    assertThat(holder.run(PUT_LARGE, 100, 0)).isEqualTo("0");
+    startBacklog();
+    older.start(PUT_LARGE, 100, 0);
+
+    assertThat(holder.run(PUT_LARGE, 101, 0)).isEqualTo("0");
+    assertThat(holder.commit()).isEqualTo(ScriptedTransaction.COMMITTED);
+    assertThat(older.await()).isEqualTo("0");
+    older.close();
   }
 
   private ScriptedTransaction startBacklog() {

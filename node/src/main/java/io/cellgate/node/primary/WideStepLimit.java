@@ -1,0 +1,52 @@
+package io.cellgate.node.primary;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import io.cellgate.node.service.ReplicaScope;
+import io.cellgate.transport.protocol.TransactionId;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.Set;
+
+/**
+ * Limits the rate of a node's probe steps that pass from one waiter to many holders. A refused step
+ * queues for a permit, which a later probe of its initiator uses. The probe itself does not wait,
+ * since its path could end meanwhile, and it would report a cycle that does not exist.
+ */
+final class WideStepLimit {
+  private static final long EDGE_INTERVAL_NANOS = MICROSECONDS.toNanos(20);
+  private static final int MAX_KEY_COUNT = 8192;
+
+  /** The step of the probes of {@code initiator} through one lock wait. */
+  record Key(TransactionId initiator, TransactionId waiter, LockRequest awaitedLock) {}
+
+  private final ReplicaScope loop;
+  private final Set<Key> queuedKeys = new HashSet<>();
+  private final SequencedSet<Key> permittedKeys = new LinkedHashSet<>();
+
+  WideStepLimit(ReplicaScope loop) {
+    this.loop = loop;
+  }
+
+  boolean isQueued(Key key) {
+    return queuedKeys.contains(key);
+  }
+
+  /** Returns whether the step may follow its {@code edgeCount} edges now. */
+  boolean tryAcquire(Key key, int edgeCount) {
+    if (!permittedKeys.contains(key) && queuedKeys.size() < MAX_KEY_COUNT && queuedKeys.add(key)) {
+      loop.acquirePermit(
+          loop.getBudgets().wideProbeSteps(),
+          permit -> {
+            queuedKeys.remove(key);
+            permittedKeys.add(key);
+            if (permittedKeys.size() > MAX_KEY_COUNT) {
+              permittedKeys.removeFirst();
+            }
+            loop.schedule(edgeCount * EDGE_INTERVAL_NANOS, permit::cancel);
+          });
+    }
+    return permittedKeys.remove(key);
+  }
+}
