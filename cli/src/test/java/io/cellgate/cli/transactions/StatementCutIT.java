@@ -4,6 +4,7 @@ import static io.cellgate.cli.transactions.Client.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.cli.harness.TestCluster;
+import io.cellgate.cli.harness.Waiting;
 import io.cellgate.sql.schema.ShardHash;
 import io.cellgate.sql.type.SqlType;
 import java.sql.SQLException;
@@ -14,7 +15,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A locking statement reads one cut, which has all that the previous holders committed. */
 class StatementCutIT extends AbstractTransactionIT {
@@ -71,9 +71,6 @@ class StatementCutIT extends AbstractTransactionIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F24: a statement of several pages locks ranges, so it waits for every locked row",
-      withExceptions = AssertionError.class)
   void updateOfSeveralPagesPassesALockedRowThatDoesNotMatch() throws Exception {
     List<Long> ids = listIds(0, 6000);
     createItems(ids);
@@ -82,6 +79,67 @@ class StatementCutIT extends AbstractTransactionIT {
     first.begin(READ_COMMITTED);
 
     assertThat(first.run("UPDATE items SET n = 1 WHERE flag = 1")).isEqualTo("0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO items VALUES (%1$d, 0, 0)",
+        "DELETE FROM items WHERE id = %2$d",
+        "SELECT n FROM items WHERE id < %2$d + 100 FOR UPDATE",
+        "SELECT n FROM items WHERE id = %2$d FOR SHARE"
+      })
+  void updateOfSeveralPagesPassesOtherLocksOfRowsThatDoNotMatch(String statement) throws Exception {
+    List<Long> ids = listIds(0, 6000);
+    createItems(ids.subList(1, ids.size()));
+    first.execute("UPDATE items SET flag = 1 WHERE id = " + ids.getLast());
+    second.execute("BEGIN", statement.formatted(ids.getFirst(), ids.get(1)));
+    first.execute("SET innodb_lock_wait_timeout = 1");
+    first.begin(READ_COMMITTED);
+
+    assertThat(first.run("UPDATE items SET n = 1 WHERE flag = 1")).isEqualTo("1");
+  }
+
+  /** The other transaction's first row matches only after its rollback to the savepoint. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO items VALUES (%1$d, 1, 0)",
+        "UPDATE items SET flag = 1 WHERE id = %2$d"
+      })
+  void updateOfSeveralPagesWaitsForARowThatItsHolderCanMakeMatch(String statement)
+      throws Exception {
+    List<Long> ids = listIds(0, 6000);
+    createItems(ids.subList(1, ids.size()));
+    second.execute(
+        "BEGIN",
+        statement.formatted(ids.getFirst(), ids.get(1)),
+        "SAVEPOINT matching",
+        "UPDATE items SET flag = 0 WHERE id IN (%d, %d)".formatted(ids.getFirst(), ids.get(1)));
+    third.execute("BEGIN", "UPDATE items SET flag = 1 WHERE id = " + ids.getLast());
+    first.begin(READ_COMMITTED);
+    Future<String> update = first.startBlocked("UPDATE items SET n = 1 WHERE flag = 1");
+    second.execute("ROLLBACK TO matching", "COMMIT");
+    third.execute("COMMIT");
+
+    assertThat(await(update)).isEqualTo("2");
+  }
+
+  @Test
+  void holderCannotChangeAPassedRowBeforeTheUpdateEnds() throws Exception {
+    List<Long> ids = listIds(0, 6000);
+    createItems(ids);
+    second.execute("BEGIN", "UPDATE items SET n = 2 WHERE id = " + ids.getFirst());
+    third.execute("BEGIN", "UPDATE items SET flag = 1 WHERE id = " + ids.getLast());
+    first.begin(READ_COMMITTED);
+    Future<String> update = first.startBlocked("UPDATE items SET n = 1 WHERE flag = 1");
+    waitUntilLocked(ids.get(ids.size() - 2));
+    Future<String> change =
+        second.startBlocked("UPDATE items SET flag = 1 WHERE id = " + ids.getFirst());
+    third.execute("COMMIT");
+
+    assertThat(await(update)).isEqualTo("1");
+    assertThat(await(change)).isEqualTo("1");
   }
 
   /** The filter is slow, so that the other transaction commits between two parts of the page. */
@@ -121,6 +179,13 @@ class StatementCutIT extends AbstractTransactionIT {
 
       assertThat(first.run("SELECT id FROM t WHERE id = " + id + " FOR UPDATE NOWAIT"))
           .isEqualTo(String.valueOf(id));
+    }
+  }
+
+  private void waitUntilLocked(long id) throws SQLException {
+    try (Client probe = connect("a")) {
+      String query = "SELECT n FROM items WHERE id = " + id + " FOR UPDATE NOWAIT";
+      Waiting.waitUntil("a lock on row " + id, () -> probe.run(query).equals("error 3572"));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.cellgate.core.shard;
 
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,17 @@ public interface LockingReader {
 
   /** Only the part of {@code range} that the cursor passes is locked. */
   Cursor scan(KeyRange range, boolean descending, Locking locking);
+
+  /**
+   * Like {@link #scan(KeyRange, boolean, Locking)}, for {@link
+   * Locking.WaitPolicy#WAIT_IF_MATCHING}.
+   *
+   * @param mayMatch false only for a stored row that cannot satisfy the statement's conditions
+   */
+  default Cursor scan(
+      KeyRange range, boolean descending, Locking locking, Predicate<byte[]> mayMatch) {
+    return scan(range, descending, locking);
+  }
 
   /**
    * Must be called for each row from {@link #get} or {@link #scan} that satisfies the statement's

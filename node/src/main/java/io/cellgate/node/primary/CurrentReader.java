@@ -20,6 +20,7 @@ import io.cellgate.storage.VersionChain;
 import io.cellgate.storage.VersionStore;
 import io.cellgate.storage.Write;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CurrentReader implements LockingReader {
   private final NodeContext context;
+  private final PrimaryTerm term;
   private final CommitParticipant commits;
   private final LockTable locks;
   private final OpenTransaction transaction;
@@ -42,6 +44,7 @@ final class CurrentReader implements LockingReader {
   CurrentReader(
       NodeContext context, PrimaryTerm term, OpenTransaction transaction, PendingWrites writes) {
     this.context = context;
+    this.term = term;
     this.commits = term.getCommits();
     this.locks = term.getLocks();
     this.transaction = transaction;
@@ -113,6 +116,12 @@ final class CurrentReader implements LockingReader {
 
   @Override
   public Cursor scan(KeyRange range, boolean descending, Locking locking) {
+    return scan(range, descending, locking, _ -> true);
+  }
+
+  @Override
+  public Cursor scan(
+      KeyRange range, boolean descending, Locking locking, Predicate<byte[]> mayMatch) {
     startRead(locking);
     transaction.unreportedKeys.addAllKeys();
     if (transaction.blocksInserts) {
@@ -125,7 +134,7 @@ final class CurrentReader implements LockingReader {
             unapplied.findNewestDecided(range, descending).map(IntentIndex.Entry::write).iterator();
     Cursor appended = MergeCursor.merge(applied, unappliedWrites, descending);
     return new LockingCursor(
-        writes.mergeInto(appended, range, descending), range, descending, locking, this);
+        writes.mergeInto(appended, range, descending), range, descending, locking, mayMatch, this);
   }
 
   @Override
@@ -153,6 +162,33 @@ final class CurrentReader implements LockingReader {
   public void unlockSurplus(KeyRange range) {
     locks.releaseKeys(transaction.owner, transaction.removeScanLocks(range));
     locks.releaseRanges(transaction.owner, transaction.getStatementRangeIndex(), range);
+  }
+
+  /**
+   * The semi-consistent read of a scan that locks ranges. Its range lock keeps the holders of
+   * {@code key} from writing it again before the statement ends. So if neither the current value
+   * nor one that they can commit matches, the row matches at no cut of the statement.
+   */
+  boolean canPassLockedKey(byte[] key, LockMode mode, Locking locking, Predicate<byte[]> mayMatch) {
+    if (!isReadCommitted || !locksRanges || locking.waitPolicy() != WaitPolicy.WAIT_IF_MATCHING) {
+      return false;
+    }
+    List<LockOwner> holders =
+        locks.findConflictingHolders(new LockRequest(key, mode), transaction.owner);
+    for (LockOwner holder : holders) {
+      OpenTransaction other = term.findTransaction(holder);
+      // Two statements that passed each other's ranges would deadlock when one repeats its page.
+      if (other == null
+          || (other.statement.locksRanges() && !locks.hasKeyLock(key, holder))
+          || other.mayCommitValue(key, mayMatch)) {
+        return false;
+      }
+    }
+    if (holders.isEmpty()) {
+      return false;
+    }
+    byte[] value = readValue(key);
+    return value == null || !mayMatch.test(value);
   }
 
   /**

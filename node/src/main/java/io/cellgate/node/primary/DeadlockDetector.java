@@ -90,7 +90,8 @@ final class DeadlockDetector {
     if (owners.size() <= MAX_NARROW_STEP_EDGES || followsKnownCycle) {
       return owners;
     }
-    List<LockOwner> initiators = owners.stream().filter(owner -> owner.id.equals(initiator)).toList();
+    List<LockOwner> initiators =
+        owners.stream().filter(owner -> owner.id.equals(initiator)).toList();
     if (!initiators.isEmpty()) {
       return initiators;
     }

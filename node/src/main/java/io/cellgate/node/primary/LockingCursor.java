@@ -6,6 +6,7 @@ import io.cellgate.core.shard.LockMode;
 import io.cellgate.core.shard.Locking;
 import io.cellgate.node.state.ForwardingCursor;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class LockingCursor extends ForwardingCursor {
   private final boolean descending;
   private final Locking locking;
+  private final Predicate<byte[]> mayMatch;
   private final CurrentReader reader;
 
   /** Like the next two, a range bound: a point between keys, just below the key that it names. */
@@ -29,10 +31,16 @@ final class LockingCursor extends ForwardingCursor {
   private byte @Nullable [] predictedValue;
 
   LockingCursor(
-      Cursor rows, KeyRange range, boolean descending, Locking locking, CurrentReader reader) {
+      Cursor rows,
+      KeyRange range,
+      boolean descending,
+      Locking locking,
+      Predicate<byte[]> mayMatch,
+      CurrentReader reader) {
     super(rows);
     this.descending = descending;
     this.locking = locking;
+    this.mayMatch = mayMatch;
     this.reader = reader;
     this.endBound = descending ? range.start() : range.end();
     this.coveredBound = descending ? range.end() : range.start();
@@ -50,7 +58,10 @@ final class LockingCursor extends ForwardingCursor {
         return true;
       }
       checkGap(descending ? KeyRange.getSuccessor(key) : key);
-      List<LockOwner> blockers = reader.checkConflict(key, locking.mode(), locking, true);
+      List<LockOwner> blockers =
+          reader.canPassLockedKey(key, locking.mode(), locking, mayMatch)
+              ? List.of()
+              : reader.checkConflict(key, locking.mode(), locking, true);
       if (blockers.isEmpty() || locking.waitPolicy() != Locking.WaitPolicy.SKIP_LOCKED) {
         checkedBound = getBoundAfter(key);
         return true;
@@ -89,7 +100,9 @@ final class LockingCursor extends ForwardingCursor {
       if (pendingKey == null) {
         return;
       }
-      reader.awaitAcknowledged(reader.checkConflict(pendingKey, LockMode.GAP, locking, true));
+      if (!reader.canPassLockedKey(pendingKey, LockMode.GAP, locking, mayMatch)) {
+        reader.awaitAcknowledged(reader.checkConflict(pendingKey, LockMode.GAP, locking, true));
+      }
       if (locking.waitPolicy() == Locking.WaitPolicy.SKIP_LOCKED) {
         skipThrough(pendingKey);
       } else {

@@ -11,6 +11,7 @@ import io.cellgate.transport.Connection;
 import io.cellgate.transport.protocol.StatementOptions;
 import io.cellgate.transport.protocol.TransactionId;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,6 +20,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A transaction's state on one primary, from its first request until it commits or prepares. */
@@ -30,6 +32,8 @@ final class OpenTransaction {
 
   /** The heap of a range in the read set, beyond its bounds. */
   private static final int READ_OVERHEAD_BYTES = 96;
+
+  private static final int MAX_SEARCHED_UNDO_ENTRIES = 1024;
 
   /** Something that one batch did. */
   record Batched<T>(int batch, T value) {}
@@ -193,6 +197,25 @@ final class OpenTransaction {
   void addWrite(int batch, Write write) {
     undoLog.add(new Batched<>(batch, new Undo(write, writes.put(write.key(), write))));
     writeBytes += write.getMemoryBytes();
+  }
+
+  /**
+   * Returns whether a value that this transaction can commit for {@code key} without writing it
+   * again may pass {@code filter}. A rollback to a savepoint restores a replaced one.
+   */
+  boolean mayCommitValue(byte[] key, Predicate<byte[]> filter) {
+    Write newest = writes.get(key);
+    if (newest == null) {
+      return false;
+    }
+    Predicate<Write> passes = write -> write.value() != null && filter.test(write.value());
+    if (undoLog.size() == writes.size()) {
+      return passes.test(newest);
+    }
+    return undoLog.size() > MAX_SEARCHED_UNDO_ENTRIES
+        || undoLog.stream()
+            .map(undo -> undo.value().write())
+            .anyMatch(write -> Arrays.equals(write.key(), key) && passes.test(write));
   }
 
   void addDiscardedRange(int batch, KeyRange range) {

@@ -62,7 +62,8 @@ public final class PrimaryTerm {
 
   private long largeResultExpiryNanoTime;
 
-  public PrimaryTerm(NodeContext context, Topology topology, Network network, RequestMemory requestMemory) {
+  public PrimaryTerm(
+      NodeContext context, Topology topology, Network network, RequestMemory requestMemory) {
     this.context = context;
     this.requestMemory = requestMemory;
     this.largeResultExpiryNanoTime = context.loop().nanoTime();
@@ -318,7 +319,9 @@ public final class PrimaryTerm {
     return locks.getCount();
   }
 
-  /** Charges a result that waits for the entry {@code index}, or returns false if it does not fit. */
+  /**
+   * Charges a result that waits for the entry {@code index}, or returns false if it does not fit.
+   */
   boolean tryHoldResult(long index, int resultBytes) {
     if (index <= context.state().getApplied().index()) {
       return true;

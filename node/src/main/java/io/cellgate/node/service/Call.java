@@ -23,7 +23,8 @@ public record Call(
     }
     int resultBytes = countResultBytes(reply);
     boolean fits = resultBytes <= MAX_UNCOUNTED_RESULT_BYTES || connection.canQueue(resultBytes);
-    NodeLink.writeFrame(connection, requestId, clock, fits ? reply : createResultRefusal(resultBytes));
+    NodeLink.writeFrame(
+        connection, requestId, clock, fits ? reply : createResultRefusal(resultBytes));
   }
 
   /** Counts only pages that report no commit, since a router rolls back after a refusal. */

@@ -95,7 +95,9 @@ final class SharedHoldersScenarioTest extends Scenario {
     }
 
     assertThat(members.getLast().await()).isEqualTo("error 1213");
-    assertThat(transactions).filteredOn(ScriptedTransaction::isFinished).hasSize(HOLDER_COUNT + cycleLength * 39 + 1);
+    assertThat(transactions)
+        .filteredOn(ScriptedTransaction::isFinished)
+        .hasSize(HOLDER_COUNT + cycleLength * 39 + 1);
   }
 
   private List<ScriptedTransaction> lockForShare(int counter, int shard, int holderCount) {

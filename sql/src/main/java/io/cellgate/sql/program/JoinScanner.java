@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.shard.Locking;
@@ -34,6 +35,9 @@ final class JoinScanner {
   /** Folding costs several evaluations, so short scans skip it. */
   private static final int EVALUATIONS_BEFORE_FOLDING = 16;
 
+  /** A page cannot end among uncommitted inserts, so it waits for those beyond this count. */
+  private static final int MAX_LOCKED_ROW_TESTS = 16_384;
+
   private final List<TableScan> scans;
   private final boolean mergesByKey;
   private final ShardView view;
@@ -50,6 +54,7 @@ final class JoinScanner {
   private final Deque<ScanPosition> resumePositions = new ArrayDeque<>();
 
   private int evaluationCount;
+  private int lockedRowTestCount;
   private @Nullable IdentityHashMap<BoundExpression, BoundExpression> foldedConditions;
 
   JoinScanner(
@@ -147,7 +152,8 @@ final class JoinScanner {
     try (Cursor cursor =
         locking == null
             ? view.scan(range, descending)
-            : view.getLockingReader().scan(range, descending, locking)) {
+            : view.getLockingReader()
+                .scan(range, descending, locking, value -> mayMatch(level, value))) {
       cursor.stopAtTombstones();
       TableDefinition table = scan.getDefinition();
       boolean mayHaveOrphans = OrphanedEntries.canOccurIn(table, scan.path().index());
@@ -220,6 +226,19 @@ final class JoinScanner {
     }
     matched[level] = true;
     return (scan.outer() && !satisfiesAll(scan.filters())) || scanLevel(level + 1);
+  }
+
+  /** The row may be uncommitted, so an error in evaluating it is not the statement's. */
+  private boolean mayMatch(int level, byte[] rowBytes) {
+    if (++lockedRowTestCount > MAX_LOCKED_ROW_TESTS) {
+      return true;
+    }
+    setStoredRow(level, rowBytes);
+    try {
+      return satisfiesAll(scans.get(level).filters());
+    } catch (DatabaseException _) {
+      return true;
+    }
   }
 
   private void setStoredRow(int level, byte[] rowBytes) {

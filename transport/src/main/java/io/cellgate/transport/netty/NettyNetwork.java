@@ -68,11 +68,18 @@ public final class NettyNetwork implements Network {
 
   /** Creates the only network of a node. */
   public NettyNetwork(NettyEventLoop loop, Credentials credentials, InstanceRegistry instances) {
-    this(loop, credentials, instances, Runtime.getRuntime().maxMemory() / REQUEST_BUFFER_HEAP_DIVISOR);
+    this(
+        loop,
+        credentials,
+        instances,
+        Runtime.getRuntime().maxMemory() / REQUEST_BUFFER_HEAP_DIVISOR);
   }
 
   NettyNetwork(
-      NettyEventLoop loop, Credentials credentials, InstanceRegistry instances, long requestBufferBytes) {
+      NettyEventLoop loop,
+      Credentials credentials,
+      InstanceRegistry instances,
+      long requestBufferBytes) {
     this.requestBuffers = new RequestBuffers(requestBufferBytes);
     this.loop = loop;
     this.instances = instances;
