@@ -23,7 +23,7 @@ Scans could be tracked by table too; that was not built.
 
 ## When to raise
 
-In a failover no policy keeps the guarantee, token order and latency together. Two were built, and compared in the simulator:
+In a failover no policy keeps the guarantee, token order and the latency of all statements together. Two were built, and compared in the simulator:
 4 shards, 40 ms links, 1,000 point reads/s on 40 connections that keep their tokens, 62 writes/s through the same router, 64 keys with a Zipf-like skew, 6 s,
 and one run each. The fault pauses another site after 2 s. No read failed.
 
@@ -36,9 +36,8 @@ Waiting misses the p99 of 10 ms all the time, and would wait for the slowest of 
 failover: a read that begins before the router has detected it can raise its connection's token above the failed shard. Delaying each
 acknowledgement until the site cut covers it was not built, since it adds the age of the site cut to every write.
 
-A shard is in a failover when its replicas report, but its closed position has stood still for 200 ms with no responsive primary, or for 1 s with one.
-Cuts then rise only to that position. The first version counted time without reports too, so a router that had been paused
-dropped the guarantee while its connections reopened.
+In a failover, cuts once rose only to the failed shard's closed position, so reads missed writes. Now they always rise, and acknowledgements wait while a shard stalls:
+see [W3](bugs/W3-read-misses-router-write-in-failover.md).
 
 ## A wrong guess: the cache
 

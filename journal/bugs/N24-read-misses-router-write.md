@@ -2,7 +2,7 @@
 
 Verdict: fixed. Test: `RouterWritesScenarioTest.guaranteeHoldsWhileAShardWithAPrimaryStalls`, `restartedRouterThatCannotReachAPrimaryMissesNoWrite`
 
-Found by a model tester of client histories, under CPU starvation with no fault. The miss in a real failover remains: see [W3](W3-read-misses-router-write-in-failover.md).
+Found by a model tester of client histories, under CPU starvation with no fault. The miss in a real failover is [W3](W3-read-misses-router-write-in-failover.md), whose fix removed the limit on cuts, and with it the detection of failovers that is described below.
 
 ## Cause
 

@@ -10,7 +10,6 @@ public record ClientMetrics(
     LongAdder remoteReplicaReads,
     LongAdder primaryReads,
     LongAdder hedges,
-    LongAdder readsBehindOwnWrites,
     LongAdder singleShardCommits,
     LongAdder crossShardCommits) {
   static ClientMetrics register(Counters counters) {
@@ -20,7 +19,6 @@ public record ClientMetrics(
         counters.getCounter("router_reads_remote_replica_total"),
         counters.getCounter("router_reads_primary_total"),
         counters.getCounter("router_reads_hedged_total"),
-        counters.getCounter("router_reads_behind_own_writes_total"),
         counters.getCounter("router_commits_single_shard_total"),
         counters.getCounter("router_commits_cross_shard_total"));
   }

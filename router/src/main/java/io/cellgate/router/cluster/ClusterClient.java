@@ -54,6 +54,8 @@ public final class ClusterClient implements Cluster {
   private static final long START_ROUND_TIMEOUT_NANOS =
       MAX_STALENESS_NANOS + MILLISECONDS.toNanos(200);
 
+  private static final long FAILOVER_POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
+
   private final ClusterMonitor monitor;
   private final EventLoop loop;
   private final OpenTransactions transactions;
@@ -111,7 +113,21 @@ public final class ClusterClient implements Cluster {
 
   @Override
   public long chooseCut(long minPosition) {
-    return raiseToSiteCut(Math.max(minPosition, monitor.getVisibleWritePosition()));
+    return raiseToSiteCut(Math.max(minPosition, monitor.getRecentWrites().getHighestPosition()));
+  }
+
+  /**
+   * Runs {@code acknowledgement} of a commit at {@code position}, at once unless a shard in a
+   * failover has not closed that position. An acknowledged write raises the cuts and tokens of
+   * other connections, whose reads of that shard would then all wait for the election.
+   */
+  public void acknowledgeCommit(long position, Runnable acknowledgement) {
+    if (position <= monitor.getFailoverLimit()) {
+      acknowledgement.run();
+    } else {
+      loop.schedule(
+          FAILOVER_POLL_INTERVAL_NANOS, () -> acknowledgeCommit(position, acknowledgement));
+    }
   }
 
   /** Returns the higher of {@code minPosition} and the site cut. */

@@ -22,7 +22,7 @@ final class RouterWritesPolicy implements CutPolicy {
   private final ClusterMonitor monitor;
   private final RecentWrites writes;
 
-  /** No write above this must be seen: it was acknowledged later, or the guarantee yields. */
+  /** No write above this must be seen: it was acknowledged later. */
   private long maxPosition;
 
   RouterWritesPolicy(ClusterClient client) {
@@ -34,7 +34,7 @@ final class RouterWritesPolicy implements CutPolicy {
   @Override
   public void findMinPosition(List<ShardRequest> requests, Scope scope, LongConsumer callback) {
     if (maxPosition == 0) {
-      maxPosition = monitor.getVisibleWritePosition();
+      maxPosition = writes.getHighestPosition();
     }
     long position = scope == Scope.CLUSTER ? writes.getHighestPosition() : 0;
     for (int index = 0; index < requests.size() && scope != Scope.CLUSTER; index++) {
@@ -45,9 +45,6 @@ final class RouterWritesPolicy implements CutPolicy {
               scope == Scope.KEYS
                   ? writes.getKeyPosition(request.shard(), ByteKey.computeHash(request.arguments()))
                   : writes.getShardPosition(request.shard()));
-    }
-    if (position > monitor.getFailoverLimit()) {
-      client.getMetrics().readsBehindOwnWrites().increment();
     }
     position = Math.min(position, maxPosition);
     if (monitor.isRaisingWhenClosed()) {
@@ -87,11 +84,9 @@ final class RouterWritesPolicy implements CutPolicy {
 
   /** At the deadline the cut is raised anyway, so the read is refused and misses no write. */
   private void waitUntilClosed(long position, long deadlineNanoTime, LongConsumer callback) {
-    maxPosition = Math.min(maxPosition, monitor.getFailoverLimit());
-    long limitedPosition = Math.min(position, maxPosition);
-    if (limitedPosition <= monitor.getLowestClosedPosition()
+    if (position <= monitor.getLowestClosedPosition()
         || client.getLoop().nanoTime() - deadlineNanoTime >= 0) {
-      callback.accept(limitedPosition);
+      callback.accept(position);
     } else {
       client
           .getLoop()

@@ -201,7 +201,14 @@ final class Batch {
                     ends,
                     commitId,
                     works),
-            reply -> onReply.accept(recordReply(participant, reply)))
+            reply -> {
+              if (reply instanceof Outcome outcome) {
+                client.acknowledgeCommit(
+                    outcome.position(), () -> onReply.accept(recordReply(participant, reply)));
+              } else {
+                onReply.accept(recordReply(participant, reply));
+              }
+            })
         .send();
   }
 

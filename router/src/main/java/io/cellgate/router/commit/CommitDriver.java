@@ -123,11 +123,8 @@ final class CommitDriver {
     timer.cancel();
     switch (decision.state()) {
       case COMMITTED -> {
-        RecentWrites writes = client.getMonitor().getRecentWrites();
-        shards.forEach(
-            shard -> writes.recordCommit(shard, decision.position(), keyHashesByShard.get(shard)));
         scheduleResolve(decision.position());
-        finished.onSuccess(decision);
+        client.acknowledgeCommit(decision.position(), () -> reportCommit(decision, finished));
       }
       case ABORTED -> {
         scheduleResolve(Request.Resolve.ABORTED);
@@ -144,6 +141,13 @@ final class CommitDriver {
                       + votes.getUndecidedShards()
                       + " did not answer in time; retry only if idempotent"));
     }
+  }
+
+  private void reportCommit(Outcome decision, Callback<Outcome> finished) {
+    RecentWrites writes = client.getMonitor().getRecentWrites();
+    shards.forEach(
+        shard -> writes.recordCommit(shard, decision.position(), keyHashesByShard.get(shard)));
+    finished.onSuccess(decision);
   }
 
   private void scheduleResolve(long commitPosition) {

@@ -64,6 +64,7 @@ public final class ClusterMonitor {
   private long firstReportNanoTime;
   private long lastReadableNanoTime;
   private volatile boolean isCutOff;
+  private volatile boolean reachesNodes = true;
   private volatile List<ShardRoute> routes;
   private volatile long siteCut;
   private volatile long lowestClosedPosition;
@@ -182,11 +183,6 @@ public final class ClusterMonitor {
     return recentWrites;
   }
 
-  /** Returns the position through which a read that begins now must see this router's writes. */
-  public long getVisibleWritePosition() {
-    return Math.min(recentWrites.getHighestPosition(), failoverLimit);
-  }
-
   /**
    * Returns the highest cut that no shard in a failover would stall, or {@link Long#MAX_VALUE}. A
    * shard that the site cut has left behind does not count.
@@ -223,7 +219,12 @@ public final class ClusterMonitor {
 
   /** See {@link io.cellgate.core.shard.Cluster#isCutOff}. */
   public boolean isCutOff() {
-    return isCutOff;
+    return isCutOff || !reachesNodes;
+  }
+
+  /** Records whether the router's own connections reach any node, which routes cannot show. */
+  public void setReachesNodes(boolean reachesNodes) {
+    this.reachesNodes = reachesNodes;
   }
 
   public ShardRoute getRoute(int shard) {

@@ -30,9 +30,8 @@ final class ShardHealth {
    */
   private static final long FAILOVER_STALL_NANOS = MILLISECONDS.toNanos(200);
 
-  /** The silence of an unresponsive primary, and the idle interval that can precede it. */
-  private static final long SILENT_PRIMARY_STALL_NANOS =
-      UNRESPONSIVE_AFTER_NANOS + MILLISECONDS.toNanos(100);
+  /** A stall that lasts longer is no ordinary election. */
+  private static final long MAX_FAILOVER_STALL_NANOS = MILLISECONDS.toNanos(1500);
 
   private static final class ReplicaState {
     final boolean local;
@@ -122,30 +121,12 @@ final class ShardHealth {
   }
 
   /**
-   * Returns whether the shard is stalled for lack of a primary: no replica claims that role, and a
-   * majority reports or is known to be down. A slow primary, replica or tracker is no such case.
+   * Returns whether the shard seems to have lost its primary recently. Unlike {@link #isStalled},
+   * this waits for no further report, since a wrong guess only delays acknowledgements.
    */
   boolean isInFailover(long now) {
-    if (!isStalled) {
-      return false;
-    }
-    int witnessCount = 0;
-    for (ReplicaState replica : replicas) {
-      if (now - replica.reportNanoTime < UNRESPONSIVE_AFTER_NANOS) {
-        if (replica.isReportedPrimary) {
-          return false;
-        }
-        // Without its tracker, only the stall tells for how long a named primary has been silent.
-        int namedIndex = replica.report.primaryIndex();
-        if (namedIndex >= 0
-            && hasOutlivedItsReports(replicas.get(namedIndex))
-            && lastReportNanoTime - lastAdvanceNanoTime < SILENT_PRIMARY_STALL_NANOS) {
-          return false;
-        }
-        witnessCount++;
-      }
-    }
-    return witnessCount > replicas.size() / 2;
+    long stallNanos = now - lastAdvanceNanoTime;
+    return stallNanos >= FAILOVER_STALL_NANOS && stallNanos < MAX_FAILOVER_STALL_NANOS;
   }
 
   /** Updates {@link #isStalled}. */

@@ -21,7 +21,10 @@ record RouterServer(ClusterMonitor monitor, PrimaryProbe probe) implements Serve
                     shard -> probe.isUnreachable(shard) || !isAvailable(status.shards().get(shard)))
                 .count();
     // One lost shard must not make every router unready; an isolated router can read none.
-    boolean canServe = hasCut && status.shards().stream().anyMatch(RouterServer::isReadable);
+    boolean canServe =
+        hasCut
+            && !monitor.isCutOff()
+            && status.shards().stream().anyMatch(RouterServer::isReadable);
     return new ServerStatus(
         canServe ? "" : "it reaches no readable replica",
         Map.of(),

@@ -80,16 +80,6 @@ public final class SimulatedProcess implements EventLoop {
     return timer;
   }
 
-  /** Schedules a checker's sample, which is no work of the program and so not a sign of a spin. */
-  public void scheduleSample(long delayNanos, Runnable sample) {
-    schedule(
-        delayNanos,
-        () -> {
-          eventCountInSecond--;
-          sample.run();
-        });
-  }
-
   @Override
   public <T> void executeBlocking(Callable<T> work, Consumer<T> callback) {
     long duration = random.nextLong(1, 2 * machine.getDiskLatencyNanos());

@@ -41,9 +41,6 @@ public final class SessionRecord {
   long endTime = -1;
   boolean idleInTransaction;
 
-  /** The router's lowest failover limit while it chose the cut. */
-  long failoverLimit = Long.MAX_VALUE;
-
   SessionRecord(int id, String routerId, SessionPlan plan, long startTime) {
     this.id = id;
     this.routerId = routerId;
@@ -61,11 +58,6 @@ public final class SessionRecord {
 
   public String getRouterId() {
     return routerId;
-  }
-
-  /** Returns whether a failover let this session miss {@code writer}, which used its router. */
-  public boolean isExemptFromSeeing(SessionRecord writer) {
-    return writer.position > failoverLimit;
   }
 
   public SessionPlan getPlan() {

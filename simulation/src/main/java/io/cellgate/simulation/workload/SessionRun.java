@@ -1,7 +1,6 @@
 package io.cellgate.simulation.workload;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
@@ -13,7 +12,6 @@ import io.cellgate.core.shard.Footprint;
 import io.cellgate.core.shard.ShardSession;
 import io.cellgate.core.shard.Transaction;
 import io.cellgate.core.shard.TransactionOptions;
-import io.cellgate.router.routing.ClusterMonitor;
 import io.cellgate.simulation.runtime.Scheduler;
 import io.cellgate.simulation.workload.SessionPlan.Mode;
 import io.cellgate.simulation.workload.SessionRecord.Outcome;
@@ -22,8 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs one {@link SessionPlan} on a router's event loop, and records what it gets back. */
 final class SessionRun {
-  private static final long SAMPLE_INTERVAL_NANOS = MILLISECONDS.toNanos(2);
-
   private final SessionRecord record;
   private final SessionPlan plan;
   private final Gateway gateway;
@@ -34,7 +30,6 @@ final class SessionRun {
   private int statementIndex;
   private int nextWriteId;
   private boolean interrupted;
-  private boolean isCutDelayed;
 
   SessionRun(
       SessionRecord record,
@@ -85,26 +80,10 @@ final class SessionRun {
   }
 
   private void beginStatement(StatementRun run) {
-    if (statementIndex == 1 && !plan.mode().isTransaction()) {
-      recordExemptions();
-    }
     if (plan.mode() != Mode.LATE_LOOKUPS) {
       requireNonNull(session).beginStatement(run.getFootprint());
     } else if (statementIndex == 1) {
       requireNonNull(session).beginStatement(Footprint.READ);
-    }
-  }
-
-  /** Samples the router's view of failovers for as long as it may still be choosing the cut. */
-  private void recordExemptions() {
-    if (record.isFinished() || record.position != 0) {
-      return;
-    }
-    ClusterMonitor monitor = gateway.cluster().getMonitor();
-    record.failoverLimit = Math.min(record.failoverLimit, monitor.getFailoverLimit());
-    isCutDelayed |= monitor.isRaisingWhenClosed();
-    if (isCutDelayed) {
-      gateway.process().scheduleSample(SAMPLE_INTERVAL_NANOS, this::recordExemptions);
     }
   }
 
@@ -157,9 +136,6 @@ final class SessionRun {
     }
     Consumer<Long> onSuccess =
         position -> {
-          if (isCutDelayed) {
-            recordExemptions();
-          }
           if (plan.mode() != Mode.LATE_LOOKUPS) {
             requireNonNull(session).endStatement();
           }

@@ -26,7 +26,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A read without a token sees the writes that its router has acknowledged. */
 final class RouterWritesScenarioTest extends Scenario {
@@ -152,16 +151,10 @@ final class RouterWritesScenarioTest extends Scenario {
     getRouter("b").crash();
     runForMillis(1000 + phaseMillis);
     scheduler.schedule(MILLISECONDS.toNanos(300), getNode(1, 0).pause()::cancel);
-    for (int round = 0; round < 60; round++) {
-      runForMillis(10);
-      assertThat(getMonitor("a").getFailoverLimit()).isEqualTo(Long.MAX_VALUE);
-    }
+    assertReadsSeeWritesDuring(600, "a");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "W3: in a failover, cuts rise only to the closed position of the failed shard",
-      withExceptions = AssertionError.class)
   void guaranteeHoldsInAFailover() {
     addFault(getNode(1, 0).pause());
     runForMillis(500);
@@ -172,25 +165,43 @@ final class RouterWritesScenarioTest extends Scenario {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void guaranteeYieldsOnlyWhileAShardHasNoPrimary(boolean raisesWhenClosed) {
+  void guaranteeHoldsForWritesAtEveryMomentOfAFailover(boolean raisesWhenClosed) {
+    getMonitor("c").setRaisingWhenClosed(raisesWhenClosed);
+    addFault(getNode(1, 0).pause());
+    assertReadsSeeWritesDuring(2000, "c");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, AUTOCOMMIT", "true, AUTOCOMMIT", "false, COMMIT"})
+  void commitInAFailoverDelaysNoRead(boolean raisesWhenClosed, Mode mode) {
     getMonitor("c").setRaisingWhenClosed(raisesWhenClosed);
     run("c", planWrite(X));
     runForMillis(200);
     addFault(getNode(1, 0).pause());
-    runForMillis(500);
-    run("c", planWrite(X));
+    runForMillis(300);
+    SessionRecord write = start("c", SessionPlan.create(mode, Statement.create(Kind.APPEND, X)));
+    runForMillis(200);
     SessionRecord readInFailover =
         run("c", SessionPlan.create(Mode.CUT, Statement.create(Kind.SCAN, X, Y)));
 
+    assertThat(write.isFinished()).isFalse();
     assertThat(countSeenWrites(readInFailover)).containsExactly(1, 0);
     assertThat(getDurationMillis(readInFailover)).isLessThan(10);
-    assertThat(cluster.getCounters().getValues().get("router_reads_behind_own_writes_total"))
-        .isEqualTo(1);
 
-    runUntilSuccessful("c", planWrite(Y));
-    runForMillis(100);
-    run("c", planWrite(X));
-    assertThat(countSeenWrites(run("c", planRead(Mode.CUT, X, Y)))).containsExactly(3, 1);
+    simulation.waitForSessions();
+    assertThat(write.getError()).isNull();
+    assertThat(countSeenWrites(run("c", planRead(Mode.CUT, X, Y)))).containsExactly(2, 0);
+  }
+
+  @Test
+  @OneReplicaPerNode
+  void shardWithoutAQuorumDelaysOtherCommitsNoLongerThanAnElection() {
+    cluster.getNodes(1).forEach(node -> addFault(node.pause()));
+    runForMillis(300);
+
+    assertThat(getDurationMillis(run("c", planWrite(X)))).isLessThan(1300);
+    assertThat(getDurationMillis(run("c", planWrite(X)))).isLessThan(200);
+    assertThat(countSeenWrites(run("c", planRead(Mode.CUT, X)))).containsExactly(2);
   }
 
   @Test
@@ -213,15 +224,12 @@ final class RouterWritesScenarioTest extends Scenario {
     runForMillis(2000);
     pause.cancel();
 
-    for (int round = 0; round < 100; round++) {
-      runForMillis(10);
-      assertThat(getMonitor("a").getFailoverLimit()).isEqualTo(Long.MAX_VALUE);
-    }
+    assertReadsSeeWritesDuring(1000, "a");
   }
 
   @Test
   @OneReplicaPerNode
-  void guaranteeResumesOnceTheSiteCutHasLeftAShardBehind() {
+  void guaranteeHoldsOnceTheSiteCutHasLeftAShardBehind() {
     cluster.getNodes(1).forEach(node -> addFault(node.pause()));
     runForMillis(4500);
     run("a", planWrite(X));
@@ -246,6 +254,25 @@ final class RouterWritesScenarioTest extends Scenario {
     simulation.waitForSessions();
 
     assertThat(countSeenWrites(reader)).containsExactly(0, 0);
+  }
+
+  /** Writes {@link #X} every 50 ms, and reads it with {@link #Y} every 10 ms. */
+  private void assertReadsSeeWritesDuring(int millis, String site) {
+    List<SessionRecord> writes = new ArrayList<>();
+    List<SessionRecord> reads = new ArrayList<>();
+    for (int elapsedMillis = 0; elapsedMillis < millis; elapsedMillis += 10) {
+      if (elapsedMillis % 50 == 0) {
+        writes.add(start(site, planWrite(X)));
+      }
+      reads.add(start(site, planRead(Mode.CUT, X, Y)));
+      runForMillis(10);
+    }
+    simulation.waitForSessions();
+    for (SessionRecord read : reads) {
+      long acknowledgedCount =
+          writes.stream().filter(write -> write.isAcknowledgedBefore(read.getStartTime())).count();
+      assertThat((long) countSeenWrites(read).getFirst()).isGreaterThanOrEqualTo(acknowledgedCount);
+    }
   }
 
   private ClusterMonitor getMonitor(String site) {

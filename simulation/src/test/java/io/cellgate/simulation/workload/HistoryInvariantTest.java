@@ -122,15 +122,11 @@ final class HistoryInvariantTest {
   }
 
   @Test
-  void rejectsCutThatMissesAWriteOfItsRouterUnlessAFailoverExemptsIt() {
+  void rejectsCutThatMissesAWriteOfItsRouter() {
     commit(0, 10, X);
     SessionRecord reader = start(Mode.CUT, 1, 0, 5);
     read(reader, X);
-    reader.failoverLimit = 10;
     assertViolates("RouterWriteRecency");
-
-    reader.failoverLimit = 9;
-    check();
   }
 
   @Test

@@ -13,7 +13,7 @@ public enum Anomaly {
   DIVERGENT_READ("5: every replica has one order of writes"),
   STALE_PRIMARY_READ("a primary read sees every acknowledged write"),
   STALE_STRONG_READ("a strong read or long snapshot sees every acknowledged write"),
-  MISSED_ROUTER_WRITE("outside a failover, a read sees every write of its router"),
+  MISSED_ROUTER_WRITE("a read sees every write of its router"),
   ABORTED_WRITE("a definite error or a rollback has no effect"),
   DIRTY_READ("no write is visible before its commit"),
   MISSED_OWN_WRITE("a transaction sees its own writes"),

@@ -44,7 +44,7 @@ final class Failovers {
                     && operation.startNanos() <= fault.endNanos() + FAILOVER_NANOS);
   }
 
-  boolean overlapsFailover(Operation operation) {
+  private boolean overlapsFailover(Operation operation) {
     int nextExempt = exemptIntervals.nextSetBit(getInterval(operation.startNanos()));
     return nextExempt >= 0 && nextExempt <= getInterval(operation.endNanos());
   }

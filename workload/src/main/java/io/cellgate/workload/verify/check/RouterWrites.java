@@ -4,14 +4,12 @@ import io.cellgate.workload.verify.history.History;
 import io.cellgate.workload.verify.history.Operation;
 import java.util.List;
 
-/** Finds the writes of its own router that a read missed, which only a failover excuses. */
+/** Finds the writes of its own router that a read missed. */
 final class RouterWrites {
   private final List<Operation> operations;
-  private final Failovers failovers;
 
   RouterWrites(History history) {
     this.operations = history.operations();
-    this.failovers = new Failovers(history);
   }
 
   /**
@@ -27,7 +25,7 @@ final class RouterWrites {
       if (writer.outcome() == Operation.Outcome.SUCCEEDED
           && writer.endNanos() < reader.startNanos()
           && writer.router().equals(reader.router())) {
-        return failovers.overlapsFailover(reader) ? -1 : order.getWriter(elementIndex);
+        return order.getWriter(elementIndex);
       }
     }
     return -1;

@@ -158,11 +158,9 @@ class HistoryCheckerTest {
   }
 
   @Test
-  void findsReadThatMissesAWriteOfItsRouterOutsideAFailover() {
+  void findsReadThatMissesAWriteOfItsRouterEvenInAFailover() {
     history.addFault(history.advanceClock(1), List.of(), null);
     history.beginWrite().withRouter("first").append(X, 1).commit();
-    history.beginRead().withRouter("first").read(X).commit();
-    history.advanceClock(3500);
     history.beginRead().withRouter("second").read(X).commit();
     history.beginFinalRead().read(X, 1).commit();
     history.assertAnomalies();
