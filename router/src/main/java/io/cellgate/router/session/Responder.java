@@ -39,6 +39,9 @@ public final class Responder {
   /** Whether KILL QUERY has arrived during the running statement. */
   private boolean isStatementInterrupted;
 
+  /** Identifies the read that {@link #abandonRead} would end, else null. */
+  private @Nullable Object awaitedRead;
+
   private boolean hasScheduledStatement;
   private boolean hasBegunResultSet;
   private byte @Nullable [] statementText;
@@ -191,7 +194,34 @@ public final class Responder {
         this::sendError);
   }
 
+  /** Like {@link #continueWith}, for a read that uses no session of the open transaction. */
+  <T> Callback<T> continueUnlessAbandoned(Consumer<T> step) {
+    Object read = new Object();
+    awaitedRead = read;
+    Callback<T> next = continueWith(step);
+    return Callback.of(
+        result -> finishRead(read, () -> next.onSuccess(result)),
+        error -> finishRead(read, () -> next.onFailure(error)));
+  }
+
+  /** Fails the command with 1317 if it waits in {@link #continueUnlessAbandoned}. */
+  boolean abandonRead() {
+    if (awaitedRead == null) {
+      return false;
+    }
+    sendError(ClusterClient.createInterruptedError());
+    return true;
+  }
+
+  private void finishRead(Object read, Runnable next) {
+    if (read.equals(awaitedRead)) {
+      awaitedRead = null;
+      next.run();
+    }
+  }
+
   private void clearStatement() {
+    awaitedRead = null;
     runningStatement = null;
     hasBegunResultSet = false;
     isStatementInterrupted = false;

@@ -74,8 +74,7 @@ final class RollbackErrors {
       transaction.endAfterFailure(false);
       return wasOpen && error.isRollback() ? error.withSqlState("HY000") : error;
     }
-    if (transaction.isLost() && removesSavepoint(statement)) {
-      // Frameworks discard this error while they handle another, so the next statement gets it too.
+    if (transaction.isLost() && keepsLostTransaction(statement)) {
       return error;
     }
     boolean usesRows =
@@ -169,9 +168,14 @@ final class RollbackErrors {
         || statement instanceof DdlStatement;
   }
 
-  private static boolean removesSavepoint(@Nullable Statement statement) {
+  /**
+   * Frameworks discard the errors of savepoint statements, so the next statement gets the error
+   * too. With autocommit off, a retry can begin with SAVEPOINT, and {@link #checkCommit} suffices.
+   */
+  private boolean keepsLostTransaction(@Nullable Statement statement) {
     return statement instanceof SessionStatement.RollbackToSavepoint
-        || statement instanceof SessionStatement.ReleaseSavepoint;
+        || statement instanceof SessionStatement.ReleaseSavepoint
+        || (statement instanceof SessionStatement.Savepoint && state.getSettings().isAutocommit);
   }
 
   /** Returns {@code error} as 1213, the only one of its class at which Connector/J ends a batch. */

@@ -389,7 +389,7 @@ final class Session implements CommandHandler {
     Statement statement = template.getStatement();
     if (AccessControl.needsAccountsAtToken(statement, state)) {
       transaction.catalogChecks.readAccountsAtToken(
-          responder.continueWith(_ -> describeColumns(template, respond)));
+          responder.continueUnlessAbandoned(_ -> describeColumns(template, respond)));
       return;
     }
     AccessControl.checkStatement(statement, state);
@@ -399,7 +399,7 @@ final class Session implements CommandHandler {
       return;
     }
     transaction.catalogChecks.readCatalogToPrepare(
-        statement, responder.continueWith(catalog -> planColumns(template, catalog, respond)));
+        statement, responder.continueUnlessAbandoned(catalog -> planColumns(template, catalog, respond)));
   }
 
   private void planColumns(
@@ -416,7 +416,7 @@ final class Session implements CommandHandler {
           template.getStatement(),
           e,
           catalog.getGeneration(),
-          responder.continueWith(refreshed -> {
+          responder.continueUnlessAbandoned(refreshed -> {
             if (refreshed.getGeneration() == catalog.getGeneration()) {
               throw e;
             }

@@ -56,7 +56,7 @@ final class StatementDispatcher {
     }
     if (AccessControl.needsAccountsAtToken(template.getStatement(), state)) {
       transaction.catalogChecks.readAccountsAtToken(
-          responder.continueWith(_ -> authorizeAndExecute(template, parameters)));
+          responder.continueUnlessAbandoned(_ -> authorizeAndExecute(template, parameters)));
     } else {
       authorizeAndExecute(template, parameters);
     }
@@ -95,8 +95,11 @@ final class StatementDispatcher {
   /** Implements KILL QUERY. */
   void interruptStatement() {
     responder.interruptCommand();
-    runningDdl.cancel();
-    interruptQuery();
+    // The error can start the next pipelined command, which must not be interrupted.
+    if (!responder.abandonRead()) {
+      runningDdl.cancel();
+      interruptQuery();
+    }
   }
 
   /** Leaves DDL running, as MySQL does when its client disconnects. */
@@ -130,7 +133,7 @@ final class StatementDispatcher {
           state.setDatabase(name);
           runInDumpSnapshot(responder::sendOk);
         };
-    transaction.catalogChecks.readCatalogForDatabase(name, responder.continueWith(select));
+    transaction.catalogChecks.readCatalogForDatabase(name, responder.continueUnlessAbandoned(select));
   }
 
   /** Whatever its options are, a dump reads one snapshot, from its first USE or SHOW DATABASES. */
@@ -354,7 +357,7 @@ final class StatementDispatcher {
       showCut(snapshot, parameters);
     } else {
       transaction.catalogChecks.chooseCut(
-          responder.continueWith(position -> showCut(position, parameters)));
+          responder.continueUnlessAbandoned(position -> showCut(position, parameters)));
     }
   }
 
@@ -368,7 +371,7 @@ final class StatementDispatcher {
     if (longSnapshotCut != null && longSnapshotCut.position() == position) {
       respond.accept(longSnapshotCut.logIndexes());
     } else {
-      state.loop.cluster.getLogIndexes(position, responder.continueWith(respond));
+      state.loop.cluster.getLogIndexes(position, responder.continueUnlessAbandoned(respond));
     }
   }
 

@@ -10,6 +10,7 @@ import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Frameworks discard the errors of savepoint statements, so these acknowledge no rollback. */
 class SavepointAfterRollbackTest extends SessionFixture {
@@ -37,6 +38,22 @@ class SavepointAfterRollbackTest extends SessionFixture {
     execute(connection, INCREMENT);
     assertFails(connection, "COMMIT", 1213);
     assertThat(queryRow(connection, TOTAL)).isEqualTo("60");
+  }
+
+  /** An application that skips failed items starts each of them with a savepoint. */
+  @ParameterizedTest
+  @ValueSource(strings = {"mysql", "mariadb"})
+  void writeDoesNotAutocommitAfterFailedSavepoint(String driver) throws SQLException {
+    connection = server.connectWithOptions(driver, "");
+    rollBackAndKillQuery("BEGIN");
+    assertFails(connection, "SAVEPOINT first_item", 1213);
+    assertFails(connection, "SAVEPOINT second_item", 1213);
+    assertFails(connection, INCREMENT, 1213);
+    assertFails(connection, "COMMIT", 1213);
+    assertThat(queryRow(connection, TOTAL)).isEqualTo("60");
+
+    execute(connection, "BEGIN", "SAVEPOINT first_item", INCREMENT, "COMMIT");
+    assertThat(queryRow(connection, TOTAL)).isEqualTo("61");
   }
 
   private void rollBackAndKillQuery(String begin) throws SQLException {

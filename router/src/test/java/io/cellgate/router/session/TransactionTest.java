@@ -217,6 +217,9 @@ class TransactionTest extends SessionFixture {
       cluster.failures.add(ClusterError.TRANSACTION_TOO_LARGE);
       assertFails(connection, INCREMENT, 1197);
       assertFails(connection, next, 1213);
+      if (next.startsWith("SAVEPOINT")) {
+        assertFails(connection, TOTAL, 1213);
+      }
       assertThat(queryRow(connection, TOTAL)).isEqualTo("60");
     }
   }
