@@ -2,24 +2,94 @@ package io.cellgate.cli.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.cli.harness.MySqlServer;
 import io.cellgate.cli.harness.ProtocolClient;
 import io.cellgate.cli.harness.TestCluster;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.AssertionFailedError;
 
-/** Differences from MySQL 8.4.2 that remain. The expected results are MySQL's. */
+/** Differences from MySQL 8.4.2 that remain, and in which MySQL does not contradict itself. */
 class OpenDifferenceIT {
   @Test
   @ExpectedToFail(
-      value = "W8: after a parameter of another type, UNIX_TIMESTAMP(?) of a date is a DECIMAL",
+      value = "W8: only MySQL raises warning 1292",
       withExceptions = AssertionFailedError.class)
-  void unixTimestampOfADateParameterIsAnInteger() throws Exception {
+  void decimalParameterBesideEmptyBytesRaisesWarning() throws Exception {
+    checkAgreement("SELECT ? <> _binary'' with DECIMAL:9.5");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "W8: the second parameter is described as a string, not as a DOUBLE",
+      withExceptions = AssertionFailedError.class)
+  void parameterOfBitOperatorHasTypeOfOtherOperand() throws Exception {
+    checkAgreement("parameters SELECT ABS(?) & ? with LONGLONG:4; LONGLONG:4");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "W8: the result is empty, where MySQL gives error 1525",
+      withExceptions = AssertionFailedError.class)
+  void comparisonWithInvalidDateFailsWithoutRows() throws Exception {
+    checkAgreement("SELECT created <=> 'abc' FROM t");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "W9: MySQL reads the parameter as a date, and gives 00:00:00",
+      withExceptions = AssertionFailedError.class)
+  void castOfTimeParameterAgrees() throws Exception {
+    checkAgreement("SELECT CONCAT(CAST(? AS TIME)) with STRING:10:11:12");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "W9: MySQL reads the parameter as a date, and gives 0",
+      withExceptions = AssertionFailedError.class)
+  void hourOfTimeParameterAgrees() throws Exception {
+    checkAgreement("SELECT HOUR(?) with STRING:100:00:00");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "W9: MySQL reads the parameter as a date, and gives 0",
+      withExceptions = AssertionFailedError.class)
+  void secondOfTimeParameterAgrees() throws Exception {
+    checkAgreement("SELECT SECOND(?) with STRING:1.005");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "W9: the result is 0, where MySQL gives error 3141",
+      withExceptions = AssertionFailedError.class)
+  void jsonValidOfInvalidParameterAgrees() throws Exception {
+    checkAgreement("SELECT JSON_VALID(?) with STRING:abc");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "W9: the statement succeeds, where MySQL gives error 1869",
+      withExceptions = AssertionFailedError.class)
+  void upsertThatAssignsGeneratedIdToItselfAgrees() throws Exception {
+    checkAgreement("INSERT INTO t (k) VALUES (1), (1) ON DUPLICATE KEY UPDATE id = id");
+  }
+
+  private static void checkAgreement(String statement) throws Exception {
     TestCluster cluster = TestCluster.getShared();
-    try (ProtocolClient client = new ProtocolClient(cluster.getPort("a"), cluster.getPassword())) {
-      String statement =
-          "types SELECT UNIX_TIMESTAMP(?), TIMEDIFF(?, ?) with STRING:2024-02-29; TIME:PT1H; TIME:PT0S";
-      assertThat(ValuesIT.runStatement(client, statement)).isEqualTo("LONGLONG, TIME");
+    String database = cluster.createDatabase();
+    try (ProtocolClient mysql = new ProtocolClient(MySqlServer.getShared().getPort(), "");
+        ProtocolClient cellgate = new ProtocolClient(cluster.getPort("a"), cluster.getPassword())) {
+      mysql.requireSuccess("CREATE DATABASE " + database);
+      for (ProtocolClient client : List.of(mysql, cellgate)) {
+        client.requireSuccess("USE " + database);
+        client.requireSuccess(
+            "CREATE TABLE t (k INT PRIMARY KEY, id INT AUTO_INCREMENT, created DATETIME, KEY (id))");
+      }
+      String expected = ValuesIT.runStatement(mysql, statement);
+      mysql.requireSuccess("DROP DATABASE " + database);
+      assertThat(ValuesIT.runStatement(cellgate, statement)).isEqualTo(expected);
     }
   }
 }

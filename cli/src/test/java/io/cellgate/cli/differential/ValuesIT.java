@@ -93,13 +93,19 @@ class ValuesIT {
       strings = {
         "NULLIF(YEAR(day), 0) DIV -3 FROM t",
         "NULLIF(-3e0, id) FROM t",
+        "NULLIF(?, starts) FROM t with STRING:2024-03-31 23:59:59",
+        "CAST(? AS DOUBLE) with TIME:PT-1H",
+        "stock <= ? FROM t with STRING:-1x",
+        "id = ? FROM t with STRING:9223372036854775808x",
+        "1 + MAX(CASE WHEN id THEN ? END) FROM t with STRING:1.5",
         "IF(id, ?, document) FROM t with BLOB:[]",
         "(name, id) IN (('a', 1), (content, 2)) FROM t"
       })
   void formWithAnotherTypeInMySqlIsRefused(String query) throws Exception {
     try (ProtocolClient client = connectToNewDatabase()) {
       client.requireSuccess(
-          "CREATE TABLE t (id BIGINT PRIMARY KEY, day DATE, document JSON, name TEXT, content BLOB)");
+          "CREATE TABLE t (id BIGINT PRIMARY KEY, day DATE, document JSON, name TEXT, content BLOB,"
+              + " starts TIME, stock INT UNSIGNED)");
       assertThat(runStatement(client, "SELECT " + query)).isEqualTo("error 1235");
     }
   }

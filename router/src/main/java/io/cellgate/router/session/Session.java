@@ -399,7 +399,8 @@ final class Session implements CommandHandler {
       return;
     }
     transaction.catalogChecks.readCatalogToPrepare(
-        statement, responder.continueUnlessAbandoned(catalog -> planColumns(template, catalog, respond)));
+        statement,
+        responder.continueUnlessAbandoned(catalog -> planColumns(template, catalog, respond)));
   }
 
   private void planColumns(

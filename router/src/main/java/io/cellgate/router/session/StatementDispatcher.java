@@ -133,7 +133,8 @@ final class StatementDispatcher {
           state.setDatabase(name);
           runInDumpSnapshot(responder::sendOk);
         };
-    transaction.catalogChecks.readCatalogForDatabase(name, responder.continueUnlessAbandoned(select));
+    transaction.catalogChecks.readCatalogForDatabase(
+        name, responder.continueUnlessAbandoned(select));
   }
 
   /** Whatever its options are, a dump reads one snapshot, from its first USE or SHOW DATABASES. */

@@ -222,6 +222,7 @@ final class StatementTemplate {
         catalog,
         database,
         parameters,
+        !isNormalized,
         state.getStatementCollation(),
         state.getSettings().requiresFullGroupBy,
         state);

@@ -29,7 +29,8 @@ class CatalogWaitKillTest extends SessionFixture {
   @Test
   void killQueryEndsPrepareAndKeepsTransaction() throws SQLException {
     Connection client =
-        server.connectWithOptions("mysql", "useServerPrepStmts=true&emulateUnsupportedPstmts=false");
+        server.connectWithOptions(
+            "mysql", "useServerPrepStmts=true&emulateUnsupportedPstmts=false");
     execute(client, "BEGIN", INCREMENT);
     checkInterruption(client, () -> client.prepareStatement(TOTAL));
     execute(client, "COMMIT");

@@ -80,6 +80,7 @@ public final class SqlTable {
             catalogs.getCatalog(),
             DATABASE,
             ParameterSlot.ofValues(parameters),
+            false,
             Collation.DEFAULT,
             true,
             _ -> Constant.of(null));

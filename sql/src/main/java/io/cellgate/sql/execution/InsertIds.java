@@ -1,5 +1,7 @@
 package io.cellgate.sql.execution;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.catalog.StatementIds;
 import io.cellgate.sql.program.InsertProgram;
@@ -14,6 +16,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -101,7 +104,9 @@ final class InsertIds {
       return IdSource.CLAIMED_BEFORE_GENERATED;
     }
     if (!generatedRows.get(index)) {
-      boolean isUnclaimed = !unclaimedIds.isEmpty() && getExplicitId(index) > 0;
+      // With other generated values, a row that an earlier run skipped may be no duplicate.
+      boolean isUnclaimed =
+          skippedRows.get(index) || (!unclaimedIds.isEmpty() && getExplicitId(index) > 0);
       return isUnclaimed ? IdSource.UNCLAIMED : IdSource.CLAIMED;
     }
     return passesUnusedIdsOn && generatedRows.nextSetBit(index + 1) >= 0
@@ -114,12 +119,14 @@ final class InsertIds {
    * inserted has raised the generated ones. It does so once.
    */
   boolean restartBelowSkippedIds(InsertOutcome outcome) {
+    Set<Long> generatedIds = generatedRows.stream().mapToObj(this::getId).collect(toSet());
     int[] skipped =
         IntStream.range(0, rows.size())
             .filter(index -> precedesGeneratedIds(index) && !outcome.isInserted(index))
+            .filter(index -> !generatedIds.contains(getExplicitId(index)))
             .toArray();
     if (Arrays.stream(skipped)
-        .noneMatch(index -> getExplicitId(index) == getId(generatedRows.nextSetBit(0)) - 1)) {
+        .noneMatch(index -> getExplicitId(index) == getId(generatedRows.nextSetBit(index)) - 1)) {
       return false;
     }
     Arrays.stream(skipped).forEach(skippedRows::set);
@@ -203,7 +210,7 @@ final class InsertIds {
   private boolean precedesGeneratedIds(int index) {
     return passesUnusedIdsOn
         && skippedRows.isEmpty()
-        && index < generatedRows.nextSetBit(0)
+        && generatedRows.nextSetBit(index) > index
         && getExplicitId(index) > 0;
   }
 

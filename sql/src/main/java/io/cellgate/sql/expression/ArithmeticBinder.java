@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Derives the result types of numeric operators and functions. */
 final class ArithmeticBinder {
-  /** FLOOR and CEILING of a DECIMAL with at most this many integer digits are BIGINT. */
-  private static final int MAX_ROUNDED_BIGINT_DIGITS = 16;
+  /** FLOOR and CEILING of a DECIMAL are BIGINT if they can have at most this many digits. */
+  private static final int MAX_ROUNDED_BIGINT_DIGITS = 18;
 
   /** The complement of a value is its exclusive OR with this. */
   static final Constant ALL_BITS = Constant.of(-1L);
@@ -104,7 +104,8 @@ final class ArithmeticBinder {
     SqlType type = widenType(number.type());
     if (type.kind() == TypeKind.DECIMAL) {
       boolean isIntegral = operator == Operator.FLOOR || operator == Operator.CEILING;
-      if (isIntegral && IntegerDigits.count(number) <= MAX_ROUNDED_BIGINT_DIGITS) {
+      int carryDigits = type.scale() > 0 ? 1 : 0;
+      if (isIntegral && IntegerDigits.count(number) + carryDigits <= MAX_ROUNDED_BIGINT_DIGITS) {
         type = SqlType.BIGINT;
       } else if (isLiteral(count)) {
         type = SqlType.ofDecimal(Math.clamp(evaluateLiteral(count), 0, type.scale()));
@@ -144,6 +145,11 @@ final class ArithmeticBinder {
     if (operator == Operator.INTEGER_DIVIDE && isTextOfYear(operand)) {
       // MySQL makes the quotient unsigned.
       throw SqlError.unsupported("DIV of NULLIF(YEAR()); add a CAST");
+    }
+    if (operator == Operator.INTEGER_DIVIDE
+        && operand.type().getFamily() == TypeFamily.FLOATING_POINT
+        && Coercions.isMalformedParameter(operand)) {
+      return toOperand(operator, operand.getOperands().getFirst());
     }
     return operator == Operator.INTEGER_DIVIDE
             && operand.type().getFamily().isStringOrBytes()

@@ -39,11 +39,17 @@ public final class Binder {
     if (inference != null) {
       inference.inferOperands(node, operand -> bind(operand).type());
     }
+    int earlierVariableCount = scope.getVariableCount();
     BoundExpression resolved = scope.resolve(node);
     BoundExpression bound = resolved != null ? resolved : bindSyntax(node);
-    return bound.type().equals(SqlType.HEXADECIMAL)
-        ? coercions.convert(bound, SqlType.BYTES)
-        : CollationResolution.applyConnectionCollation(bound, scope.getConnectionCollation());
+    BoundExpression result =
+        bound.type().equals(SqlType.HEXADECIMAL)
+            ? coercions.convert(bound, SqlType.BYTES)
+            : CollationResolution.applyConnectionCollation(bound, scope.getConnectionCollation());
+    if (scope.getVariableCount() > earlierVariableCount) {
+      comparisons.markAsVariable(result);
+    }
+    return result;
   }
 
   /** Binds an expression whose value goes to {@link Values#isTrue}. */
@@ -285,6 +291,9 @@ public final class Binder {
     expectType(node, type.kind() == TypeKind.BIGINT ? SqlType.BIGINT : type);
     BoundExpression operand = bind(node);
     Coercions.checkConvertible(operand.type(), type);
+    if (type.getFamily() == TypeFamily.FLOATING_POINT) {
+      Coercions.checkNoTimeParameter(operand);
+    }
     if (isString) {
       operand = coercions.convert(operand, SqlType.ofString(type.collation()));
     } else if (type.kind() == TypeKind.JSON

@@ -50,11 +50,8 @@ final class Coercions {
       return operand;
     }
     checkConvertible(source, type);
-    if (type.getFamily().isNumber()
-        && operand instanceof ParameterSlot
-        && source.kind() == TypeKind.TIME) {
-      // MySQL drops its sign.
-      throw SqlError.unsupported("a TIME parameter as a number");
+    if (type.getFamily().isNumber()) {
+      checkNoTimeParameter(operand);
     }
     if (type.getFamily().isNumber() && hasDateBranch(operand)) {
       // MySQL's number has the digits of a time in some contexts only.
@@ -138,6 +135,13 @@ final class Coercions {
         || (from.isTemporal() && source.scale() > 0 && to == TypeFamily.INTEGER)
         || (from.isNumber() && to.isTemporal())) {
       throw SqlError.unsupported("converting " + source.kind() + " to " + target.kind());
+    }
+  }
+
+  /** MySQL drops the sign of such a parameter when it reads it as a number. */
+  static void checkNoTimeParameter(BoundExpression operand) {
+    if (operand instanceof ParameterSlot && operand.type().kind() == TypeKind.TIME) {
+      throw SqlError.unsupported("a TIME parameter as a number");
     }
   }
 

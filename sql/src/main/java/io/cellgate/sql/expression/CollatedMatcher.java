@@ -26,7 +26,8 @@ final class CollatedMatcher {
 
   /**
    * Returns the position, from {@code firstPosition} on, of the first part of {@code text} that
-   * equals {@code substring} and has as many UTF-8 bytes, or 0.
+   * equals {@code substring} and has as many UTF-8 bytes, or 0. The part can end inside a
+   * character.
    */
   long findSubstring(String text, String substring, long firstPosition) {
     int[] weights = getWeights(substring);
@@ -45,9 +46,11 @@ final class CollatedMatcher {
       if (missingByteCount > 0) {
         return 0;
       }
-      if (missingByteCount == 0
-          && position >= firstPosition
-          && hasWeights(text, start, end, weights)) {
+      boolean isComplete = missingByteCount == 0;
+      if (position >= firstPosition
+          && (isComplete || collation.ignoresIncompleteCharacter())
+          && hasWeights(
+              text, start, isComplete ? end : text.offsetByCodePoints(end, -1), weights)) {
         return position;
       }
       if (start == text.length()) {

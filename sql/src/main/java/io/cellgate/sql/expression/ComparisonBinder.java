@@ -5,7 +5,10 @@ import io.cellgate.sql.type.SqlType;
 import io.cellgate.sql.type.TypeFamily;
 import io.cellgate.sql.type.TypeKind;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -18,14 +21,33 @@ final class ComparisonBinder {
   private static final int MAX_REPEATED_NODES = 100_000;
 
   private final Coercions coercions;
+
+  /** By identity, since a variable is bound as a constant that can equal a literal. */
+  private final Set<BoundExpression> variableOperands =
+      Collections.newSetFromMap(new IdentityHashMap<>());
+
   private int repeatedNodeCount;
 
   ComparisonBinder(Coercions coercions) {
     this.coercions = coercions;
   }
 
+  /** Notes that {@code operand} depends on what {@link Scope#getVariableCount} counts. */
+  void markAsVariable(BoundExpression operand) {
+    variableOperands.add(operand);
+  }
+
   Call bindComparison(Operator operator, BoundExpression left, BoundExpression right) {
+    if (isTimeBesideVariable(left, right) || isTimeBesideVariable(right, left)) {
+      List<BoundExpression> strings = coercions.toStrings(List.of(left, right));
+      return convertOperands(operator, strings.getFirst(), strings.getLast());
+    }
     return roundTimeText(convertOperands(operator, left, right));
+  }
+
+  /** MySQL compares these as text, unless {@code time} is the operand of CASE. */
+  private boolean isTimeBesideVariable(BoundExpression time, BoundExpression other) {
+    return time.type().kind() == TypeKind.TIME && isString(other) && containsVariable(other);
   }
 
   /** Except in CASE, MySQL rounds constant text to the digits of the TIME column beside it. */
@@ -44,14 +66,14 @@ final class ComparisonBinder {
             && other.type().kind() == TypeKind.TIME
             && operand instanceof Call call
             && call.operator() == Operator.COMPARISON_CONVERT
-            && !containsUserVariable(call)
         ? new Call(call.operator(), other.type(), call.operands())
         : operand;
   }
 
-  private static boolean containsUserVariable(BoundExpression expression) {
-    return (expression instanceof Call call && call.operator() == Operator.USER_VARIABLE)
-        || expression.getOperands().stream().anyMatch(ComparisonBinder::containsUserVariable);
+  private boolean containsVariable(BoundExpression expression) {
+    return variableOperands.contains(expression)
+        || (expression instanceof Call call && call.operator() == Operator.USER_VARIABLE)
+        || expression.getOperands().stream().anyMatch(this::containsVariable);
   }
 
   private Call convertOperands(Operator operator, BoundExpression left, BoundExpression right) {
@@ -109,7 +131,17 @@ final class ComparisonBinder {
   Call bindIn(List<BoundExpression> operand, List<List<BoundExpression>> candidates) {
     boolean isScalar =
         operand.size() == 1 && candidates.stream().allMatch(candidate -> candidate.size() == 1);
-    if (isScalar && JsonComparison.isJson(operand.getFirst())) {
+    boolean hasTimeVariable =
+        isScalar
+            && candidates.stream()
+                .anyMatch(
+                    candidate -> isTimeBesideVariable(operand.getFirst(), candidate.getFirst()));
+    if (hasTimeVariable) {
+      // MySQL then treats no candidate as a constant.
+      candidates.forEach(candidate -> markAsVariable(candidate.getFirst()));
+      candidates.forEach(_ -> countRepetition(operand.getFirst()));
+    }
+    if (hasTimeVariable || (isScalar && JsonComparison.isJson(operand.getFirst()))) {
       return combineConditions(
           Operator.OR,
           candidates.stream()
@@ -224,7 +256,10 @@ final class ComparisonBinder {
       // MySQL then compares both bounds as text.
       throw SqlError.unsupported("a TIME BETWEEN bounds of different types; add a CAST");
     }
-    if (isTimeComparedAsText(value, unified.get(1))) {
+    boolean hasVariableAndTime =
+        unified.stream().skip(1).anyMatch(bound -> isTimeBesideVariable(value, bound))
+            && unified.stream().skip(1).anyMatch(bound -> bound.type().kind() == TypeKind.TIME);
+    if (isTimeComparedAsText(value, unified.get(1)) || hasVariableAndTime) {
       // Both comparisons have one collation.
       return bindBetween(coercions.toStrings(unified));
     }
@@ -247,10 +282,12 @@ final class ComparisonBinder {
     return unified.stream()
         .skip(1)
         .map(candidate ->
-            convertOperands(
-                Operator.EQUAL,
-                (candidate.type().getFamily().isNumber() ? operands : unified).getFirst(),
-                candidate))
+            isTimeBesideVariable(candidate, unified.getFirst())
+                ? bindComparison(Operator.EQUAL, unified.getFirst(), candidate)
+                : convertOperands(
+                    Operator.EQUAL,
+                    (candidate.type().getFamily().isNumber() ? operands : unified).getFirst(),
+                    candidate))
         .toList();
   }
 

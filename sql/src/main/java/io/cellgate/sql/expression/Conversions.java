@@ -54,7 +54,9 @@ final class Conversions {
 
   /** Returns NULL for invalid text only where MySQL does, and refuses the rest. */
   static @Nullable Object convertToTemporal(SqlType target, Object value) {
-    if (target.kind() == TypeKind.TIME && value instanceof String text && hasIsoSeparator(text)) {
+    if (target.kind() == TypeKind.TIME
+        && value instanceof String text
+        && Temporals.hasIsoSeparator(text)) {
       // MySQL reads only the year of such text, as minutes and seconds.
       throw createInvalidTemporalError(target, value);
     }
@@ -70,10 +72,6 @@ final class Conversions {
               + Assignment.quote(value));
     }
     return result;
-  }
-
-  static boolean hasIsoSeparator(String text) {
-    return text.matches(".*\\dT\\d.*");
   }
 
   /** MySQL compares invalid text as a zero date, which cellgate cannot represent. */

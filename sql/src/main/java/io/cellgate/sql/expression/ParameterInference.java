@@ -90,9 +90,7 @@ public final class ParameterInference {
       }
       boolean isNumeric = !getDefaultType(node).equals(SqlType.STRING);
       SqlType operandType =
-          isNumeric && (type.getFamily().isTemporal() || type.equals(SqlType.BYTES))
-              ? getDefaultType(node)
-              : type;
+          isNumeric && type.getFamily().isTemporal() ? getDefaultType(node) : type;
       List<Expression> operands = getTypeOperands(node);
       operands.forEach(operand -> assignType(operand, operandType));
       List<Integer> indexes =
@@ -111,6 +109,9 @@ public final class ParameterInference {
   private void describeAsStrings(Expression node) {
     if (node instanceof Parameter(int index)) {
       describedTypes[index] = SqlType.STRING;
+      if (!getSlot(index).type().getFamily().isStringOrBytes()) {
+        modes[index] = ParameterSignature.Mode.AGGREGATED;
+      }
     }
     getTypeOperands(node).forEach(this::describeAsStrings);
   }
@@ -205,6 +206,8 @@ public final class ParameterInference {
         && arguments.getLast() instanceof Expression.Column) {
       modes[index] = ParameterSignature.Mode.COLUMN_COLLATION;
     }
+    boolean expectsText =
+        call.name().equals("TIMEDIFF") && arguments.stream().allMatch(Parameter.class::isInstance);
     for (int index = 0; index < arguments.size(); index++) {
       Expression argument = arguments.get(index);
       if (call.name().equals("TIME") && isUntyped(argument)) {
@@ -214,7 +217,10 @@ public final class ParameterInference {
           argument instanceof Expression.Interval interval ? interval.amount() : argument,
           ArgumentTypes.getDefault(call, index));
       if (argument instanceof Parameter parameter && ArgumentTypes.acceptsAnyTime(call.name())) {
-        inheritType(parameter);
+        modes[parameter.index()] =
+            expectsText
+                ? ParameterSignature.Mode.INHERITED_TEXT
+                : ParameterSignature.Mode.INHERITED;
       } else if (ArgumentTypes.countsCharacters(call.name())) {
         markOperands(argument, ParameterSignature.Mode.CHARACTERS);
       }

@@ -48,6 +48,10 @@ public final class ParameterSignature {
     DERIVED,
     /** The operand of CAST: a string is read as the derived type, and then any type fits. */
     INHERITED,
+    /** INHERITED, in a function whose parameters are all strings, so that only text fits. */
+    INHERITED_TEXT,
+    /** DERIVED from a number or time beside MIN or MAX, inside which MySQL keeps it a string. */
+    AGGREGATED,
     /** DERIVED from YEAR(), for which MySQL reads text only when it is used, and checks no sign. */
     YEAR,
     /** DERIVED, inside a function that MySQL applies to the bytes of a binary value. */
@@ -101,7 +105,13 @@ public final class ParameterSignature {
       Object value = values[index];
       SqlType type = slots.get(index).type();
       Mode mode = modes.get(index);
-      if (value != null && mode == Mode.YEAR) {
+      if (value != null && mode == Mode.INHERITED_TEXT) {
+        usesDerivedTypes &= isText(value);
+        mode = Mode.INHERITED;
+      }
+      if (value != null && mode == Mode.AGGREGATED) {
+        usesDerivedTypes &= isText(value);
+      } else if (value != null && mode == Mode.YEAR) {
         usesDerivedTypes &= acceptsYear(value);
       } else if (value != null && (mode != Mode.ACTUAL || isParsedBeforeAssignment(type, value))) {
         value = isText(value) ? parseText(type, value) : value;
@@ -126,6 +136,8 @@ public final class ParameterSignature {
       Object value = values[index];
       if (isAssignedToString(index)) {
         value = truncateToSeconds(value);
+      } else if (value != null && usesDerivedTypes && modes.get(index) == Mode.AGGREGATED) {
+        value = parseAggregatedText(slots.get(index).type(), value);
       }
       BoundExpression expression =
           value == null ? slots.get(index) : bindValue(index, value, usesDerivedTypes);
@@ -172,7 +184,13 @@ public final class ParameterSignature {
       Mode mode = modes.get(index);
       if (binding.values()[index] != null && mode != Mode.ACTUAL) {
         newSlots.set(index, binding.expressions().get(index));
-        newModes.set(index, mode == Mode.YEAR ? Mode.DERIVED : mode);
+        newModes.set(
+            index,
+            switch (mode) {
+              case YEAR, AGGREGATED -> Mode.DERIVED;
+              case INHERITED_TEXT -> Mode.INHERITED;
+              default -> mode;
+            });
       }
     }
     return new ParameterSignature(newSlots, describedTypes, newModes, siblings);
@@ -192,6 +210,28 @@ public final class ParameterSignature {
               + " beside YEAR(); add a CAST");
     }
     return isInteger || isText(value);
+  }
+
+  /** MySQL cuts such text to its integer part, whatever the type is. */
+  private static Long parseAggregatedText(SqlType type, Object value) {
+    String text = TextFormat.toText(value);
+    if (!type.getFamily().isNumber()
+        || !text.matches((type.unsigned() ? "" : "-?") + "\\d{1,18}")) {
+      throw SqlError.unsupported(
+          "the string parameter %s in MIN or MAX as a %s; add a CAST"
+              .formatted(Assignment.quote(value), type.kind()));
+    }
+    return Long.valueOf(text);
+  }
+
+  /** MySQL wraps the digits of such text around, so that -1 equals 2^64 - 1. */
+  private static void checkMalformedInteger(SqlType type, Object text) {
+    BigDecimal prefix = Numbers.toDecimal(Conversions.truncateText(text));
+    if (prefix.compareTo(Numbers.MAX_SIGNED) > 0 || (type.unsigned() && prefix.signum() < 0)) {
+      throw SqlError.unsupported(
+          "the malformed parameter %s as a %s; add a CAST"
+              .formatted(Assignment.quote(text), type.toSql()));
+    }
   }
 
   /** MySQL reads these strings before it assigns them, which changes their errors and notes. */
@@ -248,11 +288,21 @@ public final class ParameterSignature {
           "NULLIF or FIELD of a parameter and a string column while another parameter has an unexpected"
               + " type; add a CAST");
     }
-    if (mode == Mode.INHERITED || !usesDerivedTypes) {
+    if (mode == Mode.COLUMN_COLLATION
+        && usesDerivedTypes
+        && derived.kind() == TypeKind.TIME
+        && value instanceof LocalDateTime) {
+      // MySQL returns the date too.
+      throw SqlError.unsupported("NULLIF of a parameter with a date and a TIME column; add a CAST");
+    }
+    if (mode == Mode.INHERITED || mode == Mode.INHERITED_TEXT || !usesDerivedTypes) {
       return new ParameterSlot(index, getActualType(value));
     }
     if (!isText(value)) {
       return slots.get(index);
+    }
+    if (derived.getFamily() == TypeFamily.INTEGER) {
+      checkMalformedInteger(derived, value);
     }
     if (!derived.getFamily().isStringOrBytes()) {
       // Malformed text is converted where it is used, so that it raises its warning there.
@@ -312,7 +362,7 @@ public final class ParameterSignature {
       return value;
     }
     String text = TextFormat.toText(value);
-    if (family == TypeFamily.TIME && Conversions.hasIsoSeparator(text)) {
+    if (family == TypeFamily.TIME && Temporals.hasIsoSeparator(text)) {
       return value;
     }
     if (family.isTemporal()) {

@@ -15,6 +15,14 @@ public interface Scope {
   /** Returns a slot of {@link SessionValue#getType} that the router fills once per statement. */
   BoundExpression bindSessionValue(SessionValue value);
 
+  /**
+   * Returns how often this scope has bound a value that is the same for all rows, but that MySQL
+   * does not treat as a constant: a variable, a session value or a prepared statement's parameter.
+   */
+  default int getVariableCount() {
+    return 0;
+  }
+
   /** Returns the collation of literals and of other strings that come from no column. */
   default Collation getConnectionCollation() {
     return Collation.DEFAULT;

@@ -6,6 +6,7 @@ import io.cellgate.sql.expression.Aggregate;
 import io.cellgate.sql.expression.Binder;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.ColumnSlot;
+import io.cellgate.sql.expression.Constant;
 import io.cellgate.sql.program.Aggregation;
 import io.cellgate.sql.program.Projection;
 import io.cellgate.sql.program.RowOutput;
@@ -36,7 +37,12 @@ final class SelectPlanner {
     from = new FromClause(select.from(), select.where(), binder);
     SelectList.checkItemCount(Math.max(select.groupBy().size(), select.orderBy().size()));
     selectList = new SelectList(select.items(), from, binder);
-    groupKeys = select.groupBy().stream().map(selectList::bindGroupKey).distinct().toList();
+    groupKeys =
+        select.groupBy().stream()
+            .map(selectList::bindGroupKey)
+            .map(SelectPlanner::replaceConstantKey)
+            .distinct()
+            .toList();
     having = select.having() == null ? null : selectList.bindHaving(select.having(), groupKeys);
     boolean isAggregated = isGrouped();
     sortKeys = select.orderBy().stream().map(selectList::bindOrderItem).toList();
@@ -48,6 +54,11 @@ final class SelectPlanner {
     if (isAggregated && binder.requiresFullGroupBy() && from.getInlineRows() == null) {
       checkGrouping();
     }
+  }
+
+  /** MySQL does not evaluate a constant grouping key, which therefore cannot fail. */
+  private static BoundExpression replaceConstantKey(BoundExpression key) {
+    return key.isConstant() ? Constant.of(0L) : key;
   }
 
   private void checkGrouping() {

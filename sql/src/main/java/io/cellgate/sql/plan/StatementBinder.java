@@ -26,6 +26,7 @@ final class StatementBinder {
   private final List<SessionValue> sessionValues = new ArrayList<>();
   private final List<GuardedTable> tables = new ArrayList<>();
   private boolean cacheable = true;
+  private int variableCount;
 
   /** {@code inference} is null unless the binding only derives the types of parameters. */
   StatementBinder(PlanContext context, @Nullable ParameterInference inference) {
@@ -79,6 +80,11 @@ final class StatementBinder {
           }
 
           @Override
+          public int getVariableCount() {
+            return variableCount;
+          }
+
+          @Override
           public Collation getConnectionCollation() {
             return context.connectionCollation();
           }
@@ -91,6 +97,7 @@ final class StatementBinder {
   }
 
   private BoundExpression allocateSlot(SessionValue value) {
+    variableCount++;
     if (!sessionValues.contains(value)) {
       sessionValues.add(value);
     }
@@ -100,12 +107,15 @@ final class StatementBinder {
 
   private @Nullable BoundExpression resolveInAnyClause(Expression node) {
     return switch (node) {
-      case Parameter(int index) ->
-          inference == null ? context.parameters().get(index) : inference.getSlot(index);
+      case Parameter(int index) -> {
+        variableCount += context.hasPlaceholders() ? 1 : 0;
+        yield inference == null ? context.parameters().get(index) : inference.getSlot(index);
+      }
       case SystemVariable(String name, boolean _) when name.equals("position_token") ->
           allocateSlot(SessionValue.POSITION_TOKEN);
       case SystemVariable _, UserVariable _ -> {
         cacheable = false;
+        variableCount++;
         yield context.variables().bindVariable(node);
       }
       default -> null;

@@ -310,7 +310,9 @@ public final class Assignment {
       throw SqlError.unsupported(
           "the value %s as a %s for column '%s'".formatted(quote(value), type.kind(), columnName));
     }
-    if (temporal == null || (type.kind() == TypeKind.TIMESTAMP && !isInTimestampRange(temporal))) {
+    if (temporal == null
+        || (type.kind() == TypeKind.TIMESTAMP && !isInTimestampRange(temporal))
+        || (type.kind() == TypeKind.TIME && isDelimitedIsoDateTime(value))) {
       Warnings.raiseWarning(createIncorrectTemporalError(type, value, columnName));
       throw createUnadjustableError(columnName);
     }
@@ -330,6 +332,11 @@ public final class Assignment {
       noteTruncation(columnName);
     }
     return type.kind() == TypeKind.DATE ? ((LocalDateTime) temporal).toLocalDate() : temporal;
+  }
+
+  /** MySQL reads only the year of such text as a TIME, and reports the rest. */
+  private static boolean isDelimitedIsoDateTime(Object value) {
+    return Temporals.hasDatePart(value) && Temporals.hasIsoSeparator(TextFormat.toText(value));
   }
 
   private static boolean isInTimestampRange(Object dateTime) {

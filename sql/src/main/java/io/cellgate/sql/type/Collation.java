@@ -127,6 +127,11 @@ public enum Collation {
     return getTable() == null;
   }
 
+  /** Returns whether MySQL's comparison ignores an incomplete last character, as UCA's do. */
+  public boolean ignoresIncompleteCharacter() {
+    return !isCaseSensitive() && getSuperset() != GENERAL_CI;
+  }
+
   public int compare(String left, String right) {
     return left.equals(right) ? 0 : Arrays.compareUnsigned(getKey(left), getKey(right));
   }

@@ -85,6 +85,11 @@ public final class Temporals {
         && DATE_BEFORE_TIME.matcher(toText(value)).lookingAt();
   }
 
+  /** Returns whether {@code text} has a T between a date and a time. */
+  public static boolean hasIsoSeparator(String text) {
+    return text.matches(".*\\dT\\d.*");
+  }
+
   public static boolean isDateWithoutTime(String text) {
     return DATE_WITHOUT_TIME.matcher(text).matches();
   }

@@ -111,6 +111,7 @@ final class TestDatabase implements StatementEnvironment {
                 catalogCache.getCatalog(),
                 "app",
                 ParameterSlot.ofValues(parameters),
+                false,
                 Collation.DEFAULT,
                 true,
                 _ -> Constant.of(7L)));
