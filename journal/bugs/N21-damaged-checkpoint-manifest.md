@@ -10,4 +10,4 @@ and a restart deletes a checkpoint that lacks it. Tables enter the MANIFEST in t
 
 Storing RocksDB's last sequence number was rejected on paper: the record of an earlier background flush can already carry it.
 
-Cost: the description has version 3. Checkpoints of earlier releases have no marker and are accepted unchecked, so that their exports can resume.
+Cost: the description has version 3. Checkpoints of earlier releases have no marker, and get [another check](X-export-old-checkpoint-is-unchecked.md).

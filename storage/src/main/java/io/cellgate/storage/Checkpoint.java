@@ -15,6 +15,14 @@ public interface Checkpoint extends Engine.Snapshot {
 
   byte[] getDescription();
 
+  /**
+   * Returns whether a restart found table files that are not part of this state, as a damaged
+   * MANIFEST or an interrupted compaction leaves them.
+   */
+  default boolean hasUnlistedTables() {
+    return false;
+  }
+
   /** Returns the size of the files that the engine itself no longer uses. */
   long getRetainedBytes();
 

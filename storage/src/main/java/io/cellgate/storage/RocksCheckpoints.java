@@ -86,7 +86,7 @@ final class RocksCheckpoints implements AutoCloseable {
     return resources.getCheckpointDescriptors().hasSpare();
   }
 
-  private Checkpoint openCheckpoint(
+  private RocksCheckpoint openCheckpoint(
       Path path,
       byte[] description,
       long tableCount,
@@ -139,14 +139,18 @@ final class RocksCheckpoints implements AutoCloseable {
         continue;
       }
       try {
+        byte[] description = readDescription(path);
+        // Before the open, which deletes the tables that the MANIFEST does not list.
+        long tableCount = countTables(path);
         // The descriptors that are free at a start belong to the engines that open later.
-        var _ =
+        RocksCheckpoint checkpoint =
             openCheckpoint(
                 path,
-                readDescription(path),
-                countTables(path),
+                description,
+                tableCount,
                 /* mayExceedCapacity= */ false,
                 resources::createCheckpointOptions);
+        checkpoint.hasUnlistedTables = tableCount > checkpoint.state.countLiveTables();
       } catch (CheckpointDescriptors.ExhaustedException e) {
         LOGGER.warn("Deleting the checkpoint {}: {}", path, e.getMessage());
         EngineDirectory.deleteTree(path);
@@ -191,6 +195,7 @@ final class RocksCheckpoints implements AutoCloseable {
 
   private final class RocksCheckpoint extends AbstractCheckpoint<RocksDatabase> {
     private final Path path;
+    private volatile boolean hasUnlistedTables;
 
     RocksCheckpoint(Path path, byte[] description, Options options) {
       super(new RocksDatabase(path, options, disposalExecutor, handles), description);
@@ -214,6 +219,11 @@ final class RocksCheckpoints implements AutoCloseable {
         throw new UncheckedIOException("Cannot complete the checkpoint " + path, e);
       }
       super.complete(newDescription);
+    }
+
+    @Override
+    public boolean hasUnlistedTables() {
+      return hasUnlistedTables;
     }
 
     @Override

@@ -104,6 +104,10 @@ final class RocksDatabase implements KeyValueReader {
     return scan(new ReadOptions().setFillCache(false), range, descending);
   }
 
+  int countLiveTables() {
+    return database.getLiveFilesMetaData().size();
+  }
+
   long estimateBytes(KeyRange range) {
     try (Slice start = new Slice(range.start());
         Slice end = new Slice(range.end())) {

@@ -77,7 +77,8 @@ final class RetainedSnapshot {
       return null;
     }
     int version = reader.readByte();
-    if (version > FORMAT_VERSION || (version >= 3 && !hasEndMarker(checkpoint))) {
+    if (version > FORMAT_VERSION
+        || !(version >= 3 ? hasEndMarker(checkpoint) : hasAllTables(checkpoint))) {
       return null;
     }
     return new RetainedSnapshot(
@@ -125,6 +126,15 @@ final class RetainedSnapshot {
   void completeCheckpoint(Checkpoint checkpoint) {
     checkpoint.addWrites(List.of(new Write(MetadataKey.CHECKPOINT_END.getKey(), new byte[0])));
     checkpoint.complete(encodeDescription());
+  }
+
+  /** Replaces the marker for a checkpoint of an earlier release. */
+  private static boolean hasAllTables(Checkpoint checkpoint) {
+    if (checkpoint.hasUnlistedTables()) {
+      LOGGER.warn("Deleting the checkpoint of a retained snapshot: its MANIFEST lacks a table");
+      return false;
+    }
+    return true;
   }
 
   private static boolean hasEndMarker(Checkpoint checkpoint) {

@@ -3,6 +3,7 @@ package io.cellgate.node.read;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.storage.Checkpoint;
 import io.cellgate.storage.Engine;
 import io.cellgate.storage.EngineResources;
@@ -15,6 +16,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,13 +33,38 @@ class RetainedSnapshotTest {
   void checkpointIsRestoredOnlyWithItsWholeManifest(boolean isReceived, int removedByteCount)
       throws IOException {
     try (Engine engine = RocksEngine.open(root, resources)) {
-      engine.tryWrite(List.of(new Write(KEY, new byte[] {1})), List.of());
-      Checkpoint checkpoint =
-          isReceived ? engine.createEmptyCheckpoint() : engine.createCheckpoint();
-      checkpoint.addWrites(List.of(new Write(KEY, new byte[] {2})));
+      Checkpoint checkpoint = createCheckpoint(engine, isReceived);
       new RetainedSnapshot(RetentionOptions.createForExport(1, "test", 1, 1), 1, 1, checkpoint, 0)
           .completeCheckpoint(checkpoint);
     }
+    assertRestoredOnlyIfWhole(removedByteCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 0", "true, 0", "false, 32", "true, 32"})
+  void checkpointOfVersion2IsRestoredOnlyWithItsWholeManifest(
+      boolean isReceived, int removedByteCount) throws IOException {
+    ByteWriter writer = new ByteWriter().writeByte(2);
+    RetentionOptions.createForExport(1, "test", 1, 1).writeTo(writer);
+    byte[] body = writer.writeLong(1).writeLong(1).toByteArray();
+    CRC32C checksum = new CRC32C();
+    checksum.update(body);
+    try (Engine engine = RocksEngine.open(root, resources)) {
+      Checkpoint checkpoint = createCheckpoint(engine, isReceived);
+      checkpoint.complete(
+          new ByteWriter().writeInt((int) checksum.getValue()).writeRaw(body).toByteArray());
+    }
+    assertRestoredOnlyIfWhole(removedByteCount);
+  }
+
+  private static Checkpoint createCheckpoint(Engine engine, boolean isReceived) {
+    engine.tryWrite(List.of(new Write(KEY, new byte[] {1})), List.of());
+    Checkpoint checkpoint = isReceived ? engine.createEmptyCheckpoint() : engine.createCheckpoint();
+    checkpoint.addWrites(List.of(new Write(KEY, new byte[] {2})));
+    return checkpoint;
+  }
+
+  private void assertRestoredOnlyIfWhole(int removedByteCount) throws IOException {
     truncateManifest(removedByteCount);
     try (Engine engine = RocksEngine.open(root, resources)) {
       Checkpoint checkpoint = engine.getStoredCheckpoints().getFirst();
