@@ -7,5 +7,6 @@ Found by a model, by reading. A machine is reverted with its memory after it has
 **Why no fix exists.** The reverted process has the memory, disk and clocks of one that was briefly slow, and the two peers that it reaches never saw its later state.
 All three have the same inputs in both histories. In the other one they are three verified replicas after a site loss, and must elect. A lower tolerance than 1 s only moves the limit, since a revert
 can be shorter than a round trip. Detection takes a counter outside the machine.
+A commit on four replicas, or an election by four, would tolerate it, but either stops a shard when its two-replica site is lost.
 
 Known issue: If a machine is reverted with its memory by under 1 s, or so that no clock and no reachable peer shows it, and the other holders of a write then fail, that acknowledged write is lost. Reboot a reverted machine instead of resuming it.

@@ -7,11 +7,13 @@ stopped before the write.
 
 **The part that is fixed.** After three reverts, an intact replica that found its committed entries missing from the new primary's log rebuilt itself, and so discarded the last copies.
 It now rebuilds only if the primary's recovery epoch is above that of its committed entry, which means that an operator accepted the loss. Otherwise it stops and keeps its data
-(`HistoryConflictTest`, mutant `conflict-always-rebuilds`). The file `CONFLICT` keeps it stopped, because a restart forgets which entries were committed.
+(`HistoryConflictTest`, mutant `conflict-always-rebuilds`). The file `CONFLICT` keeps it stopped.
 `HistoryConflictIT.replicasThatContradictARevertedMajorityKeepItsLostWrite` recovers the write from it.
 
-**What that cannot cover.** A replica that restarted before the conflict knows only its flushed entries to be committed, and a primary whose log starts after the replica's
-committed index sends its whole state. Both look like an ordinary catch-up.
+The check also holds [after a restart, before a snapshot and in a reused term](X-recovery-restart-or-snapshot-hides-conflict.md).
+
+**What that cannot cover.** An entry whose commit a replica had not learned, or at a crash not yet stored with its next batch (within about 500 ms), looks like any uncommitted entry, which Raft must replace.
+Before a snapshot, the list of terms shows nothing after 32 further elections, or if the reverted primary itself continued its term beyond the follower's commit index.
 
 **Cost.** The shard has fewer replicas until an operator acts.
 

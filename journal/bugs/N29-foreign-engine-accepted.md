@@ -8,6 +8,6 @@ Found by a model tester of durability. With `state/replicas` of a staging cluste
 
 **Fix.** The file `OWNER` in each engine directory names both, and a mismatch ends the start. It causes no rebuild, since one wrong mount on three nodes would then
 empty the shard. An engine whose `OWNER` is missing or fails its checksum is adopted, as those of earlier releases must be. Such an engine is still refused if the log has its last
-entry at another position (`ForeignEngineTest`). It is not detected if the log does not have that entry.
+entry at another position (`ForeignEngineTest`). So it is [if the log lacks that entry](X-recovery-unowned-engine-is-adopted.md).
 
 **Cost.** A new file per engine, and one read of the log per replica at start.

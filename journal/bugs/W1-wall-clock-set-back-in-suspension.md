@@ -7,6 +7,9 @@ Found by the simulator, in 3 of about 3,700 seeds: a resumed machine kept its le
 **Why no fix exists.** The monotonic clock stood still, the step cancels the advance of the wall clock, and no current message has arrived. The process has exactly the inputs of one that was not
 suspended, which must serve reads without a round trip to another site. Only a quorum round trip for each read, and no cache, would detect it.
 
+`CLOCK_BOOTTIME` ignores a step of the wall clock, but gains only the sleep time that the kernel reads from the hardware clock, which is the clock that was set back. It would add only a step between the
+resume and the process's next reading, which is at most 250 ms later. The round trip would end reads within a site, which the product promises, also for 5 s after a site is cut off.
+
 **The simulator (T2).** Random runs undo a step back during a suspension. That hides this bug, and stays, since those seeds can only fail. The test above replaces them.
 
 Known issue: If a machine's wall clock is set back while it is suspended, it can answer with stale rows after it resumes, until a current message arrives. Restart its processes instead of resuming them.

@@ -16,6 +16,12 @@ public final class LogCorruptedException extends RuntimeException {
     this(-1, message);
   }
 
+  /** Reports a media error of the node's log. */
+  public LogCorruptedException(String message, IOException cause) {
+    super(message + ": " + cause, cause);
+    this.shard = -1;
+  }
+
   public LogCorruptedException(int shard, String message) {
     super(message);
     this.shard = shard;
@@ -24,7 +30,7 @@ public final class LogCorruptedException extends RuntimeException {
   /** Returns {@code cause}, an error of the node's log, as corruption if it is a media error. */
   public static RuntimeException translate(String message, IOException cause) {
     return DiskErrors.isMediaError(cause)
-        ? new LogCorruptedException(message + ": " + cause)
+        ? new LogCorruptedException(message, cause)
         : new UncheckedIOException(message, cause);
   }
 

@@ -143,6 +143,16 @@ public final class NodeReplication {
     rollbackRecord.update(environment.loop().nanoTime(), clockMonitor);
   }
 
+  /** Returns whether the stopped replica {@code spec} can start again with its entries. */
+  public boolean prepareRestart(ReplicaSpec spec) {
+    return log.getStore(spec.shard()).tryDetach();
+  }
+
+  /** Returns whether the log of {@code spec} lacks {@code entry}, and has not purged it either. */
+  public boolean lacksEntry(ReplicaSpec spec, EntryId entry) {
+    return log.getStore(spec.shard()).lacksEntry(entry);
+  }
+
   /**
    * Sets what happens once a replica has found a conflict with its primary. {@code handler} must
    * stop or discard it. The default is to fail the event loop.

@@ -289,6 +289,7 @@ public final class RaftLog implements ReplicatedLog {
         getTerm(),
         getPrimaryIndex(),
         isVerified(),
+        !log.isInitialized(),
         replica.isDraining(),
         getCommitted().index(),
         log.getLast().term(),

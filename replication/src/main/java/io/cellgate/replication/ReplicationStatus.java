@@ -4,6 +4,7 @@ package io.cellgate.replication;
  * A replica's view of its shard, for operators.
  *
  * @param primaryIndex an index into the shard's replicas, or -1
+ * @param emptyDisk whether the replica started on an empty disk, and has not been verified since
  * @param lastTerm the term of the entry {@code lastIndex}
  * @param problem why this replica or its shard cannot make progress; empty if nothing is wrong
  */
@@ -11,6 +12,7 @@ public record ReplicationStatus(
     long term,
     int primaryIndex,
     boolean verified,
+    boolean emptyDisk,
     boolean draining,
     long committedIndex,
     long lastTerm,

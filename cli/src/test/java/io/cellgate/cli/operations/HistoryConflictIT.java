@@ -21,6 +21,8 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two intact replicas of shard 0 return with committed entries that their new primary lacks. */
 class HistoryConflictIT {
@@ -60,44 +62,8 @@ class HistoryConflictIT {
     try (TestCluster cluster = TestCluster.start(1)) {
       List<ReplicaSpec> replicas = cluster.getConfig().getReplicas(0);
       List<ReplicaSpec> intact = replicas.subList(0, 2);
-      String[] intactIds = getNodeIds(intact);
-      String[] revertedIds = getNodeIds(replicas.subList(2, 5));
-      List<Path> directories = new ArrayList<>();
-      for (String id : revertedIds) {
-        DataDirectory directory = new DataDirectory(cluster.getConfig(), id);
-        directories.add(directory.getPath().resolve("state"));
-        directories.add(directory.createRollbackRecordDirectory());
-      }
-      try (Connection connection = cluster.connect("a")) {
-        execute(connection, "CREATE TABLE t (id INT PRIMARY KEY)");
-        // After an election, the reverted replicas could use its term again, and hide the conflict.
-        long term;
-        do {
-          term = getTerm(cluster);
-          for (int slot = 0; slot < directories.size(); slot += 2) {
-            cluster.pause(revertedIds[slot / 2]);
-            replaceTree(directories.get(slot + 1), backup.resolve("copy-" + (slot + 1)));
-            replaceTree(directories.get(slot), backup.resolve("copy-" + slot));
-            cluster.resume(revertedIds[slot / 2]);
-            cluster.waitUntilServing();
-          }
-          execute(connection, "REPLACE INTO t VALUES (7)");
-          waitUntilApplied(cluster, intact);
-        } while (getTerm(cluster) != term);
-      }
-
-      cluster.pause(intactIds);
-      cluster.kill(revertedIds);
-      for (int slot = 0; slot < directories.size(); slot++) {
-        replaceTree(backup.resolve("copy-" + slot), directories.get(slot));
-      }
-      cluster.startStopped();
-      Waiting.waitUntil("a new primary", () -> cluster.getStatus().findPrimary(0) != null);
-      cluster.resume(intactIds);
-      // The primary may learn of its revert and step down before the second replica hears from it.
       Predicate<ReplicaSpec> hasMarker = replica -> Files.exists(getMarker(cluster, replica));
-      Waiting.waitUntil("a replica stops", () -> intact.stream().anyMatch(hasMarker));
-      String stoppedId = intact.stream().filter(hasMarker).findFirst().orElseThrow().id();
+      String stoppedId = revertMajority(cluster, backup, /* restartsOthers= */ false).id();
       cluster.kill(stoppedId);
       cluster.startStopped();
       assertThat(cluster.getStatus().getReplica(stoppedId).state()).isNull();
@@ -118,6 +84,83 @@ class HistoryConflictIT {
         assertThat(queryRows(connection, "SELECT id FROM t")).containsExactly("7");
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void stoppedReplicaWhoseEngineIsDeletedFollowsThePrimary(int shardCount, @TempDir Path backup)
+      throws IOException, SQLException {
+    try (TestCluster cluster = TestCluster.start(shardCount)) {
+      ReplicaSpec stopped = revertMajority(cluster, backup, /* restartsOthers= */ true);
+      cluster.kill(stopped.nodeId());
+      DurableFiles.deleteTree(cluster.getEngineDirectory(stopped.id()));
+      cluster.startStopped();
+      Waiting.waitUntil(
+          "the replica is verified",
+          () -> cluster.getStatus().getReplica(stopped.id()).state().replication().verified());
+    }
+  }
+
+  /**
+   * Reverts three replicas of shard 0 to before the row 7. Returns an intact one that has stopped.
+   */
+  private static ReplicaSpec revertMajority(
+      TestCluster cluster, Path backup, boolean restartsOthers) throws IOException, SQLException {
+    List<ReplicaSpec> replicas = cluster.getConfig().getReplicas(0);
+    List<ReplicaSpec> intact = replicas.subList(0, 2);
+    String[] intactIds = getNodeIds(intact);
+    String[] revertedIds = getNodeIds(replicas.subList(2, 5));
+    List<Path> directories = new ArrayList<>();
+    for (String id : revertedIds) {
+      DataDirectory directory = new DataDirectory(cluster.getConfig(), id);
+      directories.add(directory.getPath().resolve("state"));
+      directories.add(directory.createRollbackRecordDirectory());
+    }
+    try (Connection connection = cluster.connect("a")) {
+      execute(connection, "CREATE TABLE t (id INT PRIMARY KEY)");
+      // After an election, the reverted replicas could use its term again, and hide the conflict.
+      long term;
+      do {
+        term = getTerm(cluster);
+        for (int slot = 0; slot < directories.size(); slot += 2) {
+          cluster.pause(revertedIds[slot / 2]);
+          replaceTree(directories.get(slot + 1), backup.resolve("copy-" + (slot + 1)));
+          replaceTree(directories.get(slot), backup.resolve("copy-" + slot));
+          cluster.resume(revertedIds[slot / 2]);
+          cluster.waitUntilServing();
+        }
+        execute(connection, "REPLACE INTO t VALUES (7)");
+        waitUntilApplied(cluster, intact);
+      } while (getTerm(cluster) != term);
+    }
+
+    List<String> otherIds =
+        new ArrayList<>(
+            cluster.getConfig().getTopology().getReplicas().stream()
+                .map(ReplicaSpec::nodeId)
+                .distinct()
+                .toList());
+    otherIds.removeAll(List.of(revertedIds));
+    if (restartsOthers) {
+      cluster.kill(otherIds.toArray(String[]::new));
+    } else {
+      cluster.pause(intactIds);
+    }
+    cluster.kill(revertedIds);
+    for (int slot = 0; slot < directories.size(); slot++) {
+      replaceTree(backup.resolve("copy-" + slot), directories.get(slot));
+    }
+    cluster.getLauncher().startProcesses(List.of(revertedIds));
+    Waiting.waitUntil("a new primary", () -> cluster.getStatus().findPrimary(0) != null);
+    if (restartsOthers) {
+      cluster.startStopped();
+    } else {
+      cluster.resume(intactIds);
+    }
+    // The primary may learn of its revert and step down before the second replica hears from it.
+    Predicate<ReplicaSpec> hasMarker = replica -> Files.exists(getMarker(cluster, replica));
+    Waiting.waitUntil("a replica stops", () -> intact.stream().anyMatch(hasMarker));
+    return intact.stream().filter(hasMarker).findFirst().orElseThrow();
   }
 
   private static Path getMarker(TestCluster cluster, ReplicaSpec replica) {

@@ -1,5 +1,7 @@
 package io.cellgate.cli.operations;
 
+import static io.cellgate.cli.harness.Queries.execute;
+import static io.cellgate.cli.harness.Queries.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -7,10 +9,13 @@ import io.cellgate.cli.harness.CommandResult;
 import io.cellgate.cli.harness.TestCluster;
 import io.cellgate.cli.harness.Waiting;
 import io.cellgate.cli.local.ProcessLauncher;
+import io.cellgate.server.admin.AdminRequest;
 import io.cellgate.server.admin.ClusterAdmin;
+import io.cellgate.server.admin.ClusterStatus;
 import io.cellgate.server.admin.ProcessAddress;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.DataDirectory;
+import io.cellgate.server.config.ProcessConfig;
 import io.cellgate.server.config.ProcessOwner;
 import io.cellgate.server.config.TopologyFile;
 import java.io.IOException;
@@ -20,9 +25,11 @@ import java.net.URI;
 import java.net.URL;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -83,6 +90,56 @@ class NodeIdentityIT {
       admin.waitUntilServing(Duration.ofMinutes(2));
       assertThat(admin.getStatus().getReplica(REPLICA_ID).problem()).isEmpty();
     }
+  }
+
+  /** Each of two concurrent commands has reached half of the peers first. */
+  @Test
+  void replacementsThatSplitThePeersStopTheShardUntilTheNodeIsReplacedAgain() throws Exception {
+    try (Connection connection = cluster.connect("a")) {
+      execute(connection, "CREATE TABLE t (id INT PRIMARY KEY)");
+      execute(connection, "INSERT INTO t VALUES (7)");
+    }
+    cluster.wipe(nodeId);
+    announceReplacement("127.0.0.8", getNodeIds("shard-0-b-0", "shard-0-b-1"));
+    announceReplacement("127.0.0.7", getNodeIds("shard-0-a-0", "shard-0-a-1"));
+    assertThat(replaceNode("127.0.0.7").requireFailure()).contains("lacks an earlier replacement");
+    TopologyFile.write(config.withProcesses(List.of(createReplacement("127.0.0.7"))));
+    cluster.startStopped();
+    try (ClusterAdmin admin = new ClusterAdmin(TopologyFile.read(config.getFile()))) {
+      Waiting.waitUntil(
+          "the new node counts as empty, and the other half is unreachable",
+          () -> {
+            ClusterStatus status = admin.getStatus();
+            String problem = status.getReplica("shard-0-a-0").problem();
+            return status.findPrimary(0) == null
+                && problem.contains("b-0 is unreachable")
+                && problem.contains("c-0 has an empty disk");
+          });
+    }
+
+    cluster.wipe(nodeId);
+    replaceNode("127.0.0.6").requireSuccess();
+    cluster.startStopped();
+    try (ClusterAdmin admin = new ClusterAdmin(TopologyFile.read(config.getFile()))) {
+      admin.waitUntilServing(Duration.ofMinutes(2));
+    }
+    try (Connection connection = cluster.connect("a")) {
+      assertThat(queryRows(connection, "SELECT id FROM t")).containsExactly("7");
+    }
+  }
+
+  private ProcessConfig createReplacement(String host) {
+    ProcessConfig node = config.getProcess(nodeId);
+    return node.createReplacement(host, node.port(), node.httpPort());
+  }
+
+  private void announceReplacement(String host, String[] recipientIds) {
+    ProcessAddress address = new ProcessAddress(nodeId, host, config.getProcess(nodeId).port(), 1);
+    assertThat(
+            cluster
+                .getAdmin()
+                .sendRequest(List.of(recipientIds), new AdminRequest.SetAddress(address)))
+        .isEmpty();
   }
 
   @Test
@@ -168,6 +225,51 @@ class NodeIdentityIT {
         .content()
         .contains("Restarting as a new instance")
         .doesNotContain("Rebuilding");
+  }
+
+  @Test
+  void nodeThatRanOnAnotherMachineDoesNotVoteWithItsOldDisk(@TempDir Path secondMachine)
+      throws Exception {
+    String[] laggingIds = getNodeIds("shard-0-a-1", "shard-0-c-0");
+    String[] holderIds = getNodeIds("shard-0-b-0", "shard-0-b-1");
+    cluster.kill(dialerId);
+    try (SecondNode moved = new SecondNode(secondMachine, "");
+        Connection connection = cluster.connect("b")) {
+      moved.launcher.startProcesses(dialerIds);
+      waitUntilReady(config.getProcess(dialerId).host());
+      cluster.waitUntilServing();
+      execute(connection, "CREATE TABLE t (id INT PRIMARY KEY)");
+      cluster.kill(laggingIds);
+      Waiting.waitUntil(
+          "the write",
+          () -> {
+            execute(connection, "REPLACE INTO t VALUES (7)");
+            return true;
+          });
+      cluster.kill(holderIds);
+    }
+
+    cluster.getLauncher().startProcesses(List.of(laggingIds[0], laggingIds[1], dialerId));
+    Waiting.waitUntil(
+        "a primary, or a lagging replica knows that the old disk is unverified",
+        () -> {
+          ClusterStatus status = cluster.getStatus();
+          return status.findPrimary(0) != null
+              || status
+                  .getReplica(REPLICA_ID)
+                  .problem()
+                  .contains("a-0 has restarted and is unverified");
+        });
+    assertThat(cluster.getStatus().findPrimary(0)).isNull();
+    cluster.startStopped();
+    cluster.waitUntilServing();
+    try (Connection connection = cluster.connect("b")) {
+      assertThat(queryRows(connection, "SELECT id FROM t FOR UPDATE")).containsExactly("7");
+    }
+  }
+
+  private String[] getNodeIds(String... replicaIds) {
+    return Stream.of(replicaIds).map(config.getTopology()::getProcessId).toArray(String[]::new);
   }
 
   @Test

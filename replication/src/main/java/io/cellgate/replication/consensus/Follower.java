@@ -6,7 +6,6 @@ import io.cellgate.replication.ClosedPosition;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.HistoryConflictException;
 import io.cellgate.replication.LogEntry;
-import io.cellgate.replication.RecoveryEpoch;
 import io.cellgate.replication.consensus.RaftMessage.Acknowledgement;
 import io.cellgate.replication.consensus.RaftMessage.Append;
 import io.cellgate.replication.consensus.RaftMessage.ProgressRequest;
@@ -25,6 +24,7 @@ final class Follower {
   final int primaryIndex;
   private final LocalReplica replica;
   private final EntryLog log;
+  private final HistoryCheck historyCheck;
 
   /** The log equals the primary's through this index, in memory. */
   private long matchIndex;
@@ -43,6 +43,7 @@ final class Follower {
   Follower(LocalReplica replica, int primaryIndex) {
     this.replica = replica;
     this.log = replica.log;
+    this.historyCheck = new HistoryCheck(replica);
     this.primaryIndex = primaryIndex;
   }
 
@@ -59,39 +60,40 @@ final class Follower {
     if (log.getUnsyncedBytes() > MAX_UNSYNCED_BYTES || log.isNodeBacklogFull()) {
       return;
     }
-    if (!hasEntry(append.previousTerm(), append.previousIndex())) {
-      long hintIndex = log.findLastIndex(append.previousTerm(), append.previousIndex());
+    EntryId previous = append.previous();
+    // A rejection can start a snapshot, which replaces the log with no further comparison.
+    historyCheck.checkTermStarts(append.termStarts());
+    if (!hasEntry(previous)) {
+      long hintIndex = log.findLastIndex(previous.term(), previous.index());
       replica.host.send(
           primaryIndex,
           new Rejection(log.getTerm(), append.epoch(), log.getTermAt(hintIndex), hintIndex));
       return;
     }
+    if (previous.index() == log.getLast().index()) {
+      log.adoptTermStarts(append.termStarts());
+    }
     for (LogEntry entry : append.entries()) {
-      if (!hasEntry(entry.term(), entry.index())) {
+      if (!hasEntry(entry.getId())) {
         if (entry.index() <= log.getLast().index()) {
           log.truncateAbove(entry.index() - 1);
         }
         log.append(entry);
       }
     }
-    matchIndex = Math.max(matchIndex, append.previousIndex() + append.entries().size());
+    matchIndex = Math.max(matchIndex, previous.index() + append.entries().size());
   }
 
   /**
-   * Returns whether the log has this entry of the primary's log.
+   * Returns whether the log has {@code entry} of the primary's log.
    *
    * @throws HistoryConflictException if the primary lacks a committed entry, as after accepted loss
    */
-  private boolean hasEntry(long term, long index) {
-    EntryId committed = replica.getCommitted();
-    boolean contained = log.contains(term, index);
-    if (index <= committed.index()
-        ? !contained || term > committed.term()
-        : term < committed.term()) {
-      throw new HistoryConflictException(
-          "the primary's entry %d of term %d contradicts this replica's committed %s"
-              .formatted(index, term, committed),
-          RecoveryEpoch.fromTerm(log.getTerm()) > RecoveryEpoch.fromTerm(committed.term()));
+  private boolean hasEntry(EntryId entry) {
+    boolean contained = log.contains(entry.term(), entry.index());
+    historyCheck.checkEntry(entry, contained);
+    if (contained && entry.index() > matchIndex) {
+      historyCheck.checkPosition(entry);
     }
     return contained;
   }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.replication.ClosedPosition;
+import io.cellgate.replication.EntryId;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.replication.ReplicationOptions;
 import io.cellgate.replication.consensus.BatchSchedule.Timing;
@@ -14,6 +15,7 @@ import io.cellgate.replication.consensus.RaftMessage.Proof;
 import io.cellgate.replication.consensus.RaftMessage.Rejection;
 import io.cellgate.replication.log.ByteWindow;
 import io.cellgate.replication.log.EntryLog;
+import io.cellgate.replication.log.TermStarts;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,12 @@ final class FollowerProgress {
   private static final long FULL_BATCH_INTERVAL_NANOS = MILLISECONDS.toNanos(2);
 
   private static final long RESPONSE_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
+
+  /**
+   * Keeps the log for a silent follower while it reconnects, which can take longer than its outage.
+   */
+  private static final long RECONNECT_RETENTION_NANOS = SECONDS.toNanos(1);
+
   private static final long PROGRESS_TIMEOUT_NANOS = SECONDS.toNanos(10);
   private static final long SNAPSHOT_RETRY_DELAY_NANOS = SECONDS.toNanos(1);
 
@@ -44,6 +52,11 @@ final class FollowerProgress {
   private long progressDeadline = Long.MIN_VALUE;
 
   private long nextIndex;
+
+  /** Saves each append a disk read for the position of its previous entry. */
+  private EntryId lastSent;
+
+  private final long termFirstIndex;
   private int epoch;
   private long nextHeartbeatTime = Long.MIN_VALUE;
   private Timing timing = Timing.PROMPT;
@@ -75,6 +88,8 @@ final class FollowerProgress {
     this.log = replica.log;
     this.index = index;
     this.nextIndex = log.getLast().index() + 1;
+    this.termFirstIndex = nextIndex;
+    this.lastSent = log.getLast();
     this.catchUpLimiter = new RateLimiter(options.catchUpBytesPerSecond(), now);
   }
 
@@ -223,14 +238,17 @@ final class FollowerProgress {
   private void sendAppend(List<LogEntry> entries, long conditionalCommitIndex, long now) {
     promoteProof();
     long previousIndex = Math.max(nextIndex - 1, log.getBase().index());
+    EntryId previous = lastSent.index() == previousIndex ? lastSent : log.getId(previousIndex);
+    lastSent = entries.isEmpty() ? previous : entries.getLast().getId();
+    boolean hasThisTerm = acknowledgement != null && acknowledgement.matchIndex() >= termFirstIndex;
     replica.host.send(
         index,
         new Append(
             log.getTerm(),
             epoch,
             replica.toProofTime(now),
-            log.getTermAt(previousIndex),
-            previousIndex,
+            previous,
+            hasThisTerm ? TermStarts.NONE : log.getTermStarts(),
             replica.getCommitted().index(),
             conditionalCommitIndex,
             closed,
@@ -306,7 +324,14 @@ final class FollowerProgress {
     if (snapshot != null) {
       return snapshot.getLastIndex();
     }
-    return now < responsiveUntil && now < progressDeadline ? nextIndex - 1 : Long.MAX_VALUE;
+    if (acknowledgement == null
+        || now >= responsiveUntil + RECONNECT_RETENTION_NANOS
+        || now >= progressDeadline) {
+      return Long.MAX_VALUE;
+    }
+    // A follower that has stopped answering may lack the entries that it has not acknowledged.
+    boolean isSilent = now >= responsiveUntil || !replica.host.isConnected(index);
+    return isSilent ? Math.min(acknowledgement.matchIndex(), nextIndex - 1) : nextIndex - 1;
   }
 
   /** Returns the index through which the follower needs no cached entry. */

@@ -287,6 +287,7 @@ public final class LocalReplica {
   void commitThrough(long commitIndex) {
     if (commitIndex > committed.index()) {
       committed = log.getId(commitIndex);
+      log.recordCommit(committed);
     }
     while (!pendingProofs.isEmpty() && pendingProofs.getFirst().index() <= commitIndex) {
       lastProof = pendingProofs.removeFirst();

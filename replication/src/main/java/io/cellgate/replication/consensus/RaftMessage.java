@@ -5,6 +5,7 @@ import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.replication.ClosedPosition;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.LogEntry;
+import io.cellgate.replication.log.TermStarts;
 import io.cellgate.transport.Message;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +67,7 @@ public sealed interface RaftMessage extends Message {
    * Entries, or with none a heartbeat or commit notification.
    *
    * @param epoch counts the primary's rewinds for this follower, to identify outdated rejections
+   * @param termStarts the primary's, until the recipient has synced an entry of {@code term}
    * @param conditionalCommitIndex entries of this term through this index are committed as soon as
    *     the recipient, if verified, has synced them
    */
@@ -73,8 +75,8 @@ public sealed interface RaftMessage extends Message {
       long term,
       int epoch,
       long sendTime,
-      long previousTerm,
-      long previousIndex,
+      EntryId previous,
+      TermStarts termStarts,
       long commitIndex,
       long conditionalCommitIndex,
       ClosedPosition closed,
@@ -84,7 +86,8 @@ public sealed interface RaftMessage extends Message {
     @Override
     public void writeTo(ByteWriter writer) {
       writeHeader(writer, Type.APPEND, term).writeVarInt(epoch).writeLong(sendTime);
-      writer.writeVarLong(previousTerm).writeVarLong(previousIndex);
+      previous.writeTo(writer);
+      termStarts.writeTo(writer);
       writer.writeVarLong(commitIndex).writeVarLong(conditionalCommitIndex);
       writer.writeVarLong(closed.index()).writeLong(closed.position());
       writer.writeBoolean(proof != null);
@@ -100,8 +103,8 @@ public sealed interface RaftMessage extends Message {
           term,
           reader.readVarInt(),
           reader.readLong(),
-          reader.readVarLong(),
-          reader.readVarLong(),
+          EntryId.readFrom(reader),
+          TermStarts.readFrom(reader),
           reader.readVarLong(),
           reader.readVarLong(),
           new ClosedPosition(reader.readVarLong(), reader.readLong()),

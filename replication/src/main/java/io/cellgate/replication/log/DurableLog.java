@@ -25,6 +25,10 @@ final class DurableLog {
   private long stateAddress = NO_ADDRESS;
   private EntryId base = EntryId.NONE;
   private EntryId last = EntryId.NONE;
+  private long commitIndex;
+  private long commitAddress = Long.MAX_VALUE;
+  private TermStarts termStarts = TermStarts.NONE;
+  private long termsAddress = Long.MAX_VALUE;
 
   /** Above this index, addresses ascend with indexes. */
   private long maxCopiedIndex;
@@ -35,6 +39,14 @@ final class DurableLog {
     switch (record) {
       case LogRecord.State update -> applyState(update, address);
       case LogRecord.Entries added -> applyEntries(added, address, length);
+      case LogRecord.Commit commit -> {
+        commitIndex = commit.index();
+        commitAddress = address;
+      }
+      case LogRecord.Terms update -> {
+        termStarts = update.starts();
+        termsAddress = address;
+      }
     }
   }
 
@@ -44,6 +56,10 @@ final class DurableLog {
     base = record.base();
     if (record.startsLog()) {
       truncateFrom(0);
+      commitIndex = 0;
+      commitAddress = Long.MAX_VALUE;
+      termStarts = TermStarts.NONE;
+      termsAddress = Long.MAX_VALUE;
     }
     if (record.startsLog() || last.index() <= base.index()) {
       last = base;
@@ -73,6 +89,12 @@ final class DurableLog {
     if (!record.copied() || lastAdded.index() > last.index()) {
       last = lastAdded;
     }
+  }
+
+  /** Returns whether {@code entry} is above the log's last index, or the log has another term. */
+  boolean lacksEntry(EntryId entry) {
+    return entry.index() > last.index()
+        || (entry.index() > base.index() && findTerm(entry.index()) != entry.term());
   }
 
   private long findTerm(long index) {
@@ -124,8 +146,9 @@ final class DurableLog {
     return state;
   }
 
+  /** Returns the lowest address of the current state, commit and terms records. */
   long getStateAddress() {
-    return stateAddress;
+    return Math.min(stateAddress, Math.min(commitAddress, termsAddress));
   }
 
   EntryId getBase() {
@@ -134,6 +157,14 @@ final class DurableLog {
 
   EntryId getLast() {
     return last;
+  }
+
+  long getCommitIndex() {
+    return commitIndex;
+  }
+
+  TermStarts getTermStarts() {
+    return termStarts;
   }
 
   NavigableMap<Long, Long> copyTerms() {

@@ -39,6 +39,10 @@ public final class EntryLog {
   private EntryId last;
   private HardState state;
   private HardState durableState;
+  private TermStarts termStarts;
+
+  /** Written with the next batch, and never by itself. */
+  private EntryId recordedCommit;
 
   /** Aligns the recovered log with a state machine that holds everything through {@code stored}. */
   public EntryLog(LogStore store, ReplicationOptions options, EntryId stored) {
@@ -48,6 +52,7 @@ public final class EntryLog {
     this.options = options;
     this.stored = stored;
     terms = recovered.terms();
+    termStarts = recovered.termStarts();
     base = recovered.base();
     durableBase = base;
     last = recovered.last();
@@ -66,6 +71,8 @@ public final class EntryLog {
           "the engine of shard %d belongs to another log: it ends at %s, but this log has %s"
               .formatted(store.shard, stored, getId(stored.index())));
     }
+    recordedCommit =
+        recovered.commitIndex() > stored.index() ? getId(recovered.commitIndex()) : EntryId.NONE;
     skipTo(stored);
   }
 
@@ -108,6 +115,28 @@ public final class EntryLog {
 
   public EntryId getLast() {
     return last;
+  }
+
+  /** Returns the last entry that this or an earlier process has passed to {@link #recordCommit}. */
+  public EntryId getRecordedCommit() {
+    return recordedCommit;
+  }
+
+  public void recordCommit(EntryId committed) {
+    if (committed.index() > recordedCommit.index()) {
+      recordedCommit = committed;
+    }
+  }
+
+  public TermStarts getTermStarts() {
+    return termStarts;
+  }
+
+  /** Restores what a snapshot has skipped, from a log that has all of this log's entries. */
+  public void adoptTermStarts(TermStarts source) {
+    if (termStarts.entries().isEmpty()) {
+      termStarts = source.truncateAbove(last.index());
+    }
   }
 
   public long getUnsyncedBytes() {
@@ -211,6 +240,7 @@ public final class EntryLog {
     }
     if (entry.term() != last.term()) {
       terms.put(entry.index(), entry.term());
+      termStarts = termStarts.append(entry.getId());
     }
     tail.add(entry);
     addTailBytes(entry.getMemoryBytes());
@@ -226,6 +256,10 @@ public final class EntryLog {
     }
     tailIndex = Math.min(tailIndex, index + 1);
     terms.tailMap(index, false).clear();
+    termStarts = termStarts.truncateAbove(index);
+    if (recordedCommit.index() > index) {
+      recordedCommit = EntryId.NONE;
+    }
     unsynced.removeAbove(index);
     lastReadBlock = List.of();
     if (durable.index() > index) {
@@ -241,7 +275,10 @@ public final class EntryLog {
     if (contains(stored.term(), stored.index())) {
       return;
     }
+    boolean skipsNoTerm = last.term() == stored.term() && last.index() < stored.index();
+    TermStarts keptStarts = skipsNoTerm ? termStarts : TermStarts.NONE;
     truncateAbove(base.index());
+    termStarts = keptStarts;
     base = stored;
     durable = stored;
     last = stored;
@@ -286,7 +323,13 @@ public final class EntryLog {
   /** Returns the next changes to write, or null if everything is durable. */
   @Nullable WriteBatch createBatch(int maxBytes) {
     return hasChanges()
-        ? new WriteBatch(state, base, durable, getEntries(durable.index() + 1, maxBytes))
+        ? new WriteBatch(
+            state,
+            base,
+            durable,
+            getEntries(durable.index() + 1, maxBytes),
+            recordedCommit.index(),
+            termStarts)
         : null;
   }
 

@@ -15,6 +15,8 @@ sealed interface LogRecord {
   int STATE = 0;
   int APPEND = 1;
   int COPY = 2;
+  int COMMIT = 3;
+  int TERMS = 4;
 
   /** A node hosts at most one replica of a shard. */
   int shard();
@@ -33,6 +35,11 @@ sealed interface LogRecord {
    */
   record Entries(int shard, List<LogEntry> entries, boolean copied) implements LogRecord {}
 
+  /** Sets the last index that the replica knows to be committed. */
+  record Commit(int shard, long index) implements LogRecord {}
+
+  record Terms(int shard, TermStarts starts) implements LogRecord {}
+
   default void writeTo(ByteWriter writer) {
     int start = writer.getSize();
     switch (this) {
@@ -40,6 +47,9 @@ sealed interface LogRecord {
         record.state().writeTo(writer.writeByte(STATE).writeVarInt(shard()));
         record.base().writeTo(writer.writeBoolean(record.startsLog()));
       }
+      case Commit record ->
+          writer.writeByte(COMMIT).writeVarInt(shard()).writeVarLong(record.index());
+      case Terms record -> record.starts().writeTo(writer.writeByte(TERMS).writeVarInt(shard()));
       case Entries record ->
           writer
               .writeByte(record.copied() ? COPY : APPEND)
@@ -58,6 +68,10 @@ sealed interface LogRecord {
       HardState state = HardState.readFrom(reader);
       boolean startsLog = reader.readBoolean();
       record = new State(shard, state, EntryId.readFrom(reader), startsLog);
+    } else if (kind == COMMIT) {
+      record = new Commit(shard, reader.readVarLong());
+    } else if (kind == TERMS) {
+      record = new Terms(shard, TermStarts.readFrom(reader));
     } else {
       record = new Entries(shard, reader.readList(LogEntry::readFrom), kind == COPY);
     }

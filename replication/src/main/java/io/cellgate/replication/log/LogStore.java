@@ -31,7 +31,13 @@ public final class LogStore {
   }
 
   /** What the disk holds. {@code terms} maps the first index of each term to the term. */
-  record Recovered(HardState state, EntryId base, EntryId last, NavigableMap<Long, Long> terms) {}
+  record Recovered(
+      HardState state,
+      EntryId base,
+      EntryId last,
+      NavigableMap<Long, Long> terms,
+      long commitIndex,
+      TermStarts termStarts) {}
 
   /** A started replica's log, and its batch in the frame that is being written. */
   private static final class Attachment {
@@ -83,10 +89,20 @@ public final class LogStore {
   Recovered getRecovered() {
     if (discarding) {
       return new Recovered(
-          HardState.EMPTY, EntryId.NONE, EntryId.NONE, new TreeMap<>(Map.of(0L, 0L)));
+          HardState.EMPTY,
+          EntryId.NONE,
+          EntryId.NONE,
+          new TreeMap<>(Map.of(0L, 0L)),
+          0,
+          TermStarts.NONE);
     }
     return new Recovered(
-        durable.getState(), durable.getBase(), durable.getLast(), durable.copyTerms());
+        durable.getState(),
+        durable.getBase(),
+        durable.getLast(),
+        durable.copyTerms(),
+        durable.getCommitIndex(),
+        durable.getTermStarts());
   }
 
   /** Starts storing the changes of {@code log}, which was created from this store. */
@@ -98,12 +114,31 @@ public final class LogStore {
     durable.extents.setStoredIndex(log.getStored().index());
   }
 
-  /** Detaches the replica, and empties its log. Its next start finds an empty disk. */
-  public void discard() {
+  /** Returns whether the disk's log lacks {@code entry}, which it has not purged either. */
+  public boolean lacksEntry(EntryId entry) {
+    return durable.lacksEntry(entry);
+  }
+
+  /** Detaches the stopped replica if its changes are durable, and returns whether they are. */
+  public boolean tryDetach() {
+    if (hasChanges() || (attachment != null && attachment.batch != null)) {
+      flush();
+      return false;
+    }
+    detach();
+    return true;
+  }
+
+  private void detach() {
     if (attachment != null) {
       attachment.log.releaseCache();
     }
     attachment = null;
+  }
+
+  /** Detaches the replica, and empties its log. Its next start finds an empty disk. */
+  public void discard() {
+    detach();
     pendingCopy = null;
     discardPending = true;
     discarding = true;
@@ -145,6 +180,8 @@ public final class LogStore {
       records.add(new LogRecord.State(shard, HardState.EMPTY, EntryId.NONE, true));
     } else if (batch == null && stateCopyPending) {
       records.add(new LogRecord.State(shard, durable.getState(), durable.getBase(), false));
+      addHistory(
+          records, durable.getCommitIndex(), durable.getTermStarts(), /* writesBoth= */ true);
     }
     if (attachment != null && batch != null) {
       attachment.batch = batch;
@@ -157,12 +194,28 @@ public final class LogStore {
           || !batch.base().equals(durable.getBase())) {
         records.add(new LogRecord.State(shard, batch.state(), batch.base(), startsLog));
       }
+      addHistory(
+          records,
+          batch.getWrittenCommitIndex(),
+          batch.getWrittenTermStarts(),
+          startsLog || discardPending || stateCopyPending);
       bytes += addEntries(records, batch.entries(), /* copied= */ false);
     }
     pendingCopy = null;
     stateCopyPending = false;
     discardPending = false;
     return bytes;
+  }
+
+  /** Adds the values that differ from the disk's, or both if {@code writesBoth}. */
+  private void addHistory(
+      List<LogRecord> records, long commitIndex, TermStarts termStarts, boolean writesBoth) {
+    if (writesBoth || commitIndex != durable.getCommitIndex()) {
+      records.add(new LogRecord.Commit(shard, commitIndex));
+    }
+    if (writesBoth || !termStarts.equals(durable.getTermStarts())) {
+      records.add(new LogRecord.Terms(shard, termStarts));
+    }
   }
 
   private long addEntries(List<LogRecord> records, List<LogEntry> entries, boolean copied) {

@@ -1,5 +1,6 @@
 package io.cellgate.replication.log;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cellgate.core.error.DiskErrors;
@@ -150,7 +151,7 @@ final class LogWriter {
     mediaErrorCount = DiskErrors.isMediaError(result.error()) ? mediaErrorCount + 1 : 0;
     if (mediaErrorCount == MAX_MEDIA_ERROR_COUNT) {
       throw new LogCorruptedException(
-          "%d log writes in a row failed with %s".formatted(mediaErrorCount, newFailure));
+          mediaErrorCount + " log writes in a row failed", requireNonNull(result.error()));
     }
     if (!newFailure.equals(failure)) {
       LOGGER.warn("Log write: {}", newFailure.isEmpty() ? "succeeded again" : newFailure);

@@ -64,14 +64,14 @@ final class SegmentFiles {
     }
   }
 
-  /** Checks the segments of the current format, and passes their frames to {@code visitor}. */
+  /** Checks the segments of the shared formats, and passes their frames to {@code visitor}. */
   void recover(NavigableMap<String, SegmentHeader.Encoded> headers, Consumer<Frame> visitor)
       throws IOException {
     for (Map.Entry<String, SegmentHeader.Encoded> entry : headers.entrySet()) {
       String name = entry.getKey();
       nextSequence = Long.parseLong(name, 0, name.indexOf('.'), 10) + 1;
-      if (entry.getValue().version() == SegmentHeader.FORMAT_VERSION) {
-        SegmentHeader header = SegmentHeader.readFrom(entry.getValue().fields());
+      if (entry.getValue().version() >= SegmentHeader.SHARED_FORMAT_VERSION) {
+        SegmentHeader header = SegmentHeader.readFrom(entry.getValue());
         addRecoveredSegment(name, header)
             .recover(
                 name.equals(headers.lastKey()),
@@ -124,7 +124,9 @@ final class SegmentFiles {
 
   /** Durably appends one frame. After a failure, the next call must pass the same arguments. */
   Frame append(long minAddress, List<LogRecord> records) throws IOException {
-    if (segmentsByAddress.isEmpty() || getNewestSegment().getSize() >= segmentBytes) {
+    if (segmentsByAddress.isEmpty()
+        || getNewestSegment().getSize() >= segmentBytes
+        || getNewestSegment().header.version() < SegmentHeader.FORMAT_VERSION) {
       startSegment();
     }
     long bodyAddress = getEndAddress() + Frames.HEADER_BYTES;
@@ -149,7 +151,8 @@ final class SegmentFiles {
   private void startSegment() throws IOException {
     String name = String.format(Locale.ROOT, "%016d.log", nextSequence);
     long startAddress = segmentsByAddress.isEmpty() ? 0 : getEndAddress();
-    SegmentHeader header = new SegmentHeader(clusterId, random.nextLong(), startAddress);
+    SegmentHeader header =
+        new SegmentHeader(SegmentHeader.FORMAT_VERSION, clusterId, random.nextLong(), startAddress);
     try (DiskFile file = disk.openFile(name)) {
       file.write(0, header.encode());
       file.sync();

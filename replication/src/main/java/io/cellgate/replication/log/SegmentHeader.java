@@ -17,24 +17,30 @@ import java.util.regex.Pattern;
  *
  * @param startAddress the address of the segment's first byte, at which the previous segment ends
  */
-record SegmentHeader(long clusterId, long salt, long startAddress) {
+record SegmentHeader(int version, long clusterId, long salt, long startAddress) {
   /** The offset of the second frame, in every format. */
   static final int BYTES = 96;
 
-  static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 3;
+
+  /** The first format that several replicas share. Later ones only add kinds of record. */
+  static final int SHARED_FORMAT_VERSION = 2;
+
   private static final Pattern SEGMENT_NAME = Pattern.compile("[0-9]{16}\\.log");
 
   /** A header of any format. {@code fields} follow the version. */
   record Encoded(int version, ByteReader fields) {}
 
   byte[] encode() {
-    ByteWriter body = new ByteWriter().writeInt(FORMAT_VERSION);
+    ByteWriter body = new ByteWriter().writeInt(version);
     body.writeLong(clusterId).writeLong(salt).writeLong(startAddress);
     return Arrays.copyOf(Frames.encode(0, body), BYTES);
   }
 
-  static SegmentHeader readFrom(ByteReader fields) {
-    return new SegmentHeader(fields.readLong(), fields.readLong(), fields.readLong());
+  static SegmentHeader readFrom(Encoded encoded) {
+    ByteReader fields = encoded.fields();
+    return new SegmentHeader(
+        encoded.version(), fields.readLong(), fields.readLong(), fields.readLong());
   }
 
   /** Returns the header of each segment by file name, and deletes one whose creation was torn. */

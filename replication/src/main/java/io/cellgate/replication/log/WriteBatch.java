@@ -9,8 +9,25 @@ import java.util.List;
  * by {@code entries}.
  *
  * @param base the entries through this one are no longer needed
+ * @param commitIndex the last entry known to be committed, which may follow {@code entries}
+ * @param termStarts those of the whole log, which may follow {@code entries}
  */
-record WriteBatch(HardState state, EntryId base, EntryId previous, List<LogEntry> entries) {
+record WriteBatch(
+    HardState state,
+    EntryId base,
+    EntryId previous,
+    List<LogEntry> entries,
+    long commitIndex,
+    TermStarts termStarts) {
+  /** Returns the last committed index that the disk holds after this batch. */
+  long getWrittenCommitIndex() {
+    return Math.min(commitIndex, getLast().index());
+  }
+
+  TermStarts getWrittenTermStarts() {
+    return termStarts.truncateAbove(getLast().index());
+  }
+
   EntryId getLast() {
     return entries.isEmpty() ? previous : entries.getLast().getId();
   }

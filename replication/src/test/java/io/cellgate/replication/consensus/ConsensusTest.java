@@ -3,6 +3,7 @@ package io.cellgate.replication.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.replication.ClosedPosition;
+import io.cellgate.replication.EntryId;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.replication.ReplicatedLog;
 import io.cellgate.replication.consensus.RaftMessage.Acknowledgement;
@@ -12,6 +13,7 @@ import io.cellgate.replication.consensus.RaftMessage.Stamp;
 import io.cellgate.replication.consensus.RaftMessage.VoteKind;
 import io.cellgate.replication.consensus.RaftMessage.VoteRequest;
 import io.cellgate.replication.consensus.RaftMessage.VoteResponse;
+import io.cellgate.replication.log.TermStarts;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -40,7 +42,16 @@ final class ConsensusTest {
     node.receive(
         1,
         new Append(
-            term, 0, 0, 0, 0, commitIndex, conditionalIndex, ClosedPosition.NONE, proof, entries));
+            term,
+            0,
+            0,
+            EntryId.NONE,
+            TermStarts.NONE,
+            commitIndex,
+            conditionalIndex,
+            ClosedPosition.NONE,
+            proof,
+            entries));
   }
 
   private Proof createProof(long index) {

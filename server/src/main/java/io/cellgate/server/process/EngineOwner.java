@@ -19,22 +19,34 @@ record EngineOwner(long clusterId, int shard) {
   private static final Pattern CONTENT_PATTERN = Pattern.compile("(.*)\n([0-9a-f]{8})\n");
 
   /**
-   * Records this owner in {@code engineDirectory}, if the file is missing or corrupted.
+   * Returns whether {@code engineDirectory} has this owner: false if the file is missing or
+   * corrupted.
    *
    * @throws CommandException if the engine has another owner. That must cause no rebuild, since one
    *     wrong mount on three nodes would then empty the shard
    */
-  void claimDirectory(Path engineDirectory) {
-    Path file = engineDirectory.resolve(FILE_NAME);
-    String expected = "version 1, cluster %016x, shard %d".formatted(clusterId, shard);
-    Matcher stored = CONTENT_PATTERN.matcher(readContent(file));
+  boolean ownsDirectory(Path engineDirectory) {
+    String expected = formatOwner();
+    Matcher stored = CONTENT_PATTERN.matcher(readContent(engineDirectory.resolve(FILE_NAME)));
     if (!stored.matches() || !stored.group(2).equals(formatChecksum(stored.group(1)))) {
-      DurableFiles.writeFile(file, expected + "\n" + formatChecksum(expected) + "\n");
-    } else if (!stored.group(1).equals(expected)) {
+      return false;
+    }
+    if (!stored.group(1).equals(expected)) {
       throw new CommandException(
           "%s belongs to another cluster or shard: it has '%s', but this node expects '%s'"
               .formatted(engineDirectory, stored.group(1), expected));
     }
+    return true;
+  }
+
+  void claimDirectory(Path engineDirectory) {
+    String owner = formatOwner();
+    DurableFiles.writeFile(
+        engineDirectory.resolve(FILE_NAME), owner + "\n" + formatChecksum(owner) + "\n");
+  }
+
+  private String formatOwner() {
+    return "version 1, cluster %016x, shard %d".formatted(clusterId, shard);
   }
 
   private static String readContent(Path file) {

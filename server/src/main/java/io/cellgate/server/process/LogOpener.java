@@ -1,5 +1,7 @@
 package io.cellgate.server.process;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cellgate.core.error.DiskErrors;
 import io.cellgate.replication.LogCorruptedException;
 import java.io.UncheckedIOException;
@@ -24,7 +26,8 @@ final class LogOpener {
           throw e;
         }
         if (retryCount == 0) {
-          throw new LogCorruptedException(e.getMessage() + ": " + e.getCause());
+          throw new LogCorruptedException(
+              requireNonNull(e.getMessage()), requireNonNull(e.getCause()));
         }
       }
       Thread.sleep(RETRY_DELAY);

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -36,6 +37,8 @@ final class NodeEngines implements AutoCloseable {
   private final EngineResources resources;
   private final Map<ReplicaSpec, Engine> engines = new ConcurrentHashMap<>();
   private final Map<ReplicaSpec, DamagedState> damagedStates = new ConcurrentHashMap<>();
+  private final Set<ReplicaSpec> unownedSpecs = ConcurrentHashMap.newKeySet();
+  private final Set<ReplicaSpec> createdSpecs = ConcurrentHashMap.newKeySet();
 
   NodeEngines(Path stateDirectory, long clusterId, List<ReplicaSpec> specs, long cacheBytes) {
     this.clusterId = clusterId;
@@ -101,8 +104,39 @@ final class NodeEngines implements AutoCloseable {
 
   private void open(ReplicaSpec spec) {
     Path directory = getDirectory(stateDirectory, spec);
-    new EngineOwner(clusterId, spec.shard()).claimDirectory(directory);
+    EngineOwner owner = new EngineOwner(clusterId, spec.shard());
+    unownedSpecs.remove(spec);
+    createdSpecs.remove(spec);
+    if (Files.notExists(directory)) {
+      owner.claimDirectory(directory);
+      createdSpecs.add(spec);
+    } else if (!owner.ownsDirectory(directory)) {
+      unownedSpecs.add(spec);
+    }
     engines.put(spec, RocksEngine.open(directory, resources));
+  }
+
+  /** Returns whether the engine of {@code spec} had no directory before it was last opened. */
+  boolean wasCreated(ReplicaSpec spec) {
+    return createdSpecs.contains(spec);
+  }
+
+  /**
+   * Refuses an engine that names no owner. The caller has found that the log lacks its last entry.
+   */
+  void requireOwner(ReplicaSpec spec) {
+    if (unownedSpecs.contains(spec)) {
+      throw new CommandException(
+          "%s may belong to another cluster or shard: it has no valid OWNER file, and this node's log lacks its last entry. Mount or restore the right one; if this is it, move it away, and the replica catches up from its peers"
+              .formatted(getDirectory(stateDirectory, spec)));
+    }
+  }
+
+  /** Records the owner of an engine that has none, once it has matched the log. */
+  void adoptEngine(ReplicaSpec spec) {
+    if (unownedSpecs.remove(spec)) {
+      new EngineOwner(clusterId, spec.shard()).claimDirectory(getDirectory(stateDirectory, spec));
+    }
   }
 
   /** While this file exists, the replica {@code spec} does not start. */
@@ -120,12 +154,22 @@ final class NodeEngines implements AutoCloseable {
 
   /** Sets the engine of the stopped replica {@code spec} aside, and opens an empty one. */
   void replaceEngine(ReplicaSpec spec) throws IOException {
-    Engine corrupted = engines.remove(spec);
-    if (corrupted != null) {
-      corrupted.close();
-    }
+    closeEngine(spec);
     requireNonNull(damagedStates.get(spec)).moveAside();
     open(spec);
+  }
+
+  /** Opens the engine of the stopped replica {@code spec} again, with its data. */
+  void reopenEngine(ReplicaSpec spec) {
+    closeEngine(spec);
+    open(spec);
+  }
+
+  private void closeEngine(ReplicaSpec spec) {
+    Engine engine = engines.remove(spec);
+    if (engine != null) {
+      engine.close();
+    }
   }
 
   /** Records the end of each rebuild whose replica {@code isVerified}. */

@@ -3,6 +3,7 @@ package io.cellgate.server.process;
 import static io.cellgate.server.process.ReplicaStarter.MAX_REBUILD_COUNT;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.cellgate.core.error.DiskErrors;
 import io.cellgate.core.position.PositionClock;
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.core.topology.Topology;
@@ -40,6 +41,7 @@ import org.slf4j.LoggerFactory;
 public final class NodeProcess {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeProcess.class);
   private static final Duration MEDIA_ERROR_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration REOPEN_DELAY = Duration.ofSeconds(1);
   private static final int UNCONFIRMED_WARNING_SECONDS = 5;
 
   private final ProcessContext context;
@@ -47,6 +49,7 @@ public final class NodeProcess {
   private final List<ReplicaSpec> specs;
   private final Path creationMarker;
   private final DamagedState damagedState;
+  private final RebuildGuard rebuildGuard;
   private final PositionClock clock;
 
   private @Nullable NodeReplication openReplication;
@@ -57,6 +60,7 @@ public final class NodeProcess {
     this.specs = context.config().getTopology().getHostedReplicas(context.process().id());
     this.creationMarker = context.directory().getCreationMarker();
     this.damagedState = new DamagedState(stateDirectory);
+    this.rebuildGuard = new RebuildGuard(context);
     this.clock = context.createClock();
   }
 
@@ -85,7 +89,7 @@ public final class NodeProcess {
 
   /**
    * Returns true with the corrupted log and engine set aside, so that the next run starts empty, or
-   * false with its data intact if the next run must be a new instance.
+   * false with its data intact, to run as a new instance or to retry after a media error.
    */
   private boolean runUntilCorrupted(StoredInstances instances)
       throws IOException, InterruptedException {
@@ -120,6 +124,15 @@ public final class NodeProcess {
       LOGGER.warn("Restarting as a new instance, unverified: {}", cause.getMessage());
       closeResources(loops, engines);
       instances.beginNewInstance();
+      return false;
+    }
+    if (DiskErrors.isMediaError(cause) && !rebuildGuard.selectReplaceable(specs).equals(specs)) {
+      LOGGER.error(
+          "Keeping the data in {} and opening it again, because fewer than three other replicas of one of its shards are running with data: {}",
+          stateDirectory,
+          cause.toString());
+      closeResources(loops, engines);
+      Thread.sleep(REOPEN_DELAY);
       return false;
     }
     LOGGER.error(
@@ -199,7 +212,8 @@ public final class NodeProcess {
             MEDIA_ERROR_TIMEOUT);
     openReplication = replication;
     ReplicaStarter starter =
-        new ReplicaStarter(loop, node, replication, engines, specs, context.counters());
+        new ReplicaStarter(
+            loop, node, replication, engines, specs, rebuildGuard, context.counters());
     InitialCounters.registerNodeCounters(context.counters(), specs);
     starter.startAll(openErrors);
     // The log now records the creation. From here on, an empty disk is a lost one.

@@ -1,5 +1,6 @@
 package io.cellgate.server.process;
 
+import io.cellgate.core.error.DiskErrors;
 import io.cellgate.core.runtime.Counters;
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.node.Node;
@@ -7,14 +8,17 @@ import io.cellgate.node.Replica;
 import io.cellgate.replication.HistoryConflictException;
 import io.cellgate.replication.LogCorruptedException;
 import io.cellgate.replication.NodeReplication;
+import io.cellgate.replication.ReplicatedLog;
 import io.cellgate.server.config.DurableFiles;
 import io.cellgate.storage.EngineCorruptedException;
+import io.cellgate.transport.Network;
 import io.cellgate.transport.netty.NettyEventLoop;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.LongAdder;
@@ -39,6 +43,7 @@ final class ReplicaStarter {
   private final NodeReplication replication;
   private final NodeEngines engines;
   private final List<ReplicaSpec> specs;
+  private final RebuildGuard rebuildGuard;
   private final LongAdder rebuilds;
   private final Map<ReplicaSpec, Integer> rebuildCounts = new HashMap<>();
   private final Map<String, String> stopReasons = new ConcurrentHashMap<>();
@@ -46,18 +51,26 @@ final class ReplicaStarter {
   /** The replicas that have stopped, and wait for their rebuild. */
   private final Queue<Corruption> corruptions = new ConcurrentLinkedQueue<>();
 
+  /** The replicas that have stopped after a media error, and keep their log. */
+  private final Map<ReplicaSpec, RuntimeException> mediaErrors = new HashMap<>();
+
+  /** The unverified replicas whose engine was deleted, as the runbook does to end a conflict. */
+  private final Set<ReplicaSpec> specsWithDeletedEngine = ConcurrentHashMap.newKeySet();
+
   ReplicaStarter(
       NettyEventLoop loop,
       Node node,
       NodeReplication replication,
       NodeEngines engines,
       List<ReplicaSpec> specs,
+      RebuildGuard rebuildGuard,
       Counters counters) {
     this.loop = loop;
     this.node = node;
     this.replication = replication;
     this.engines = engines;
     this.specs = specs;
+    this.rebuildGuard = rebuildGuard;
     this.rebuilds = counters.getCounter("node_rebuilds_total");
   }
 
@@ -74,16 +87,19 @@ final class ReplicaStarter {
       } else if (error == null) {
         startReplica(spec);
       } else {
-        rebuildReplica(spec, error);
+        handleCorruption(spec, error);
       }
     }
+    resolveMediaErrors();
   }
 
   /** Runs about once a second. */
   void runRebuilds() throws IOException {
     for (Corruption next = corruptions.poll(); next != null; next = corruptions.poll()) {
-      rebuildReplica(next.spec(), next.cause());
+      handleCorruption(next.spec(), next.cause());
     }
+    resolveMediaErrors();
+    specsWithDeletedEngine.removeIf(this::isVerified);
     engines.markRebuilt(this::isVerified);
   }
 
@@ -103,13 +119,76 @@ final class ReplicaStarter {
     try {
       loop.callAndWait(() ->
           node.startReplica(
-              spec,
-              engines.getEngine(spec),
-              endpoint -> replication.createLogFactory(spec, endpoint)));
+              spec, engines.getEngine(spec), endpoint -> createLogFactory(spec, endpoint)));
     } catch (EngineCorruptedException | LogCorruptedException e) {
       // The shared log is already read, so either error is about this replica's data.
-      rebuildReplica(spec, e);
+      handleCorruption(spec, e);
+      return;
     }
+    engines.adoptEngine(spec);
+  }
+
+  private ReplicatedLog.Factory createLogFactory(ReplicaSpec spec, Network endpoint) {
+    return (listener, snapshots, stored) -> {
+      // Before the log is aligned with the engine, which drops its entries.
+      if (replication.lacksEntry(spec, stored)) {
+        engines.requireOwner(spec);
+      }
+      ReplicatedLog log =
+          replication.createLogFactory(spec, endpoint).start(listener, snapshots, stored);
+      if (engines.wasCreated(spec) && log.getLastAppended().index() > 0) {
+        specsWithDeletedEngine.add(spec);
+      }
+      return log;
+    };
+  }
+
+  private void handleCorruption(ReplicaSpec spec, RuntimeException cause) throws IOException {
+    throwIfOnlyReplica(cause);
+    if (DiskErrors.isMediaError(cause)) {
+      loop.execute(() -> replication.stopReplica(spec));
+      stopReasons.put(
+          spec.id(), "it is stopped after an I/O error, and keeps its data; check the disk");
+      mediaErrors.put(spec, cause);
+    } else {
+      rebuildReplica(spec, cause);
+    }
+  }
+
+  /**
+   * Rebuilds the replicas that their shards can replace, and restarts the others with their data.
+   */
+  private void resolveMediaErrors() throws IOException {
+    List<ReplicaSpec> replaceable = rebuildGuard.selectReplaceable(mediaErrors.keySet());
+    for (Map.Entry<ReplicaSpec, RuntimeException> error : Map.copyOf(mediaErrors).entrySet()) {
+      ReplicaSpec spec = error.getKey();
+      if (replaceable.contains(spec)) {
+        clearMediaError(spec);
+        rebuildReplica(spec, error.getValue());
+      } else if (loop.callAndWait(() -> replication.prepareRestart(spec))) {
+        clearMediaError(spec);
+        restartReplica(spec, error.getValue());
+      }
+    }
+  }
+
+  private void clearMediaError(ReplicaSpec spec) {
+    mediaErrors.remove(spec);
+    stopReasons.remove(spec.id());
+  }
+
+  private void restartReplica(ReplicaSpec spec, RuntimeException cause) throws IOException {
+    LOGGER.error(
+        "Keeping the data of replica {} and opening it again, because fewer than three other replicas of its shard are running with data: {}",
+        spec.id(),
+        cause.toString());
+    try {
+      engines.reopenEngine(spec);
+    } catch (EngineCorruptedException e) {
+      handleCorruption(spec, e);
+      return;
+    }
+    startReplica(spec);
   }
 
   private void stopConflicting(ReplicaSpec spec, HistoryConflictException conflict) {
@@ -117,7 +196,14 @@ final class ReplicaStarter {
       stopCorrupted(spec, conflict);
       return;
     }
-    // A restart forgets which entries were committed, and would let the primary overwrite them.
+    if (specsWithDeletedEngine.remove(spec)) {
+      stopCorrupted(
+          spec,
+          new LogCorruptedException(
+              spec.shard(), "its engine was deleted, and " + conflict.getMessage()));
+      return;
+    }
+    // The log may not have recorded the last commits, which the primary could then overwrite.
     DurableFiles.writeFile(engines.getConflictMarker(spec), conflict.getMessage() + "\n");
     reportConflict(spec);
     node.stopReplica(spec.id(), () -> {});
@@ -140,11 +226,14 @@ final class ReplicaStarter {
     }
     throwIfOnlyReplica(cause);
     node.stopReplica(spec.id(), () -> corruptions.add(new Corruption(spec, cause)));
-    replication.discardReplica(spec);
+    if (DiskErrors.isMediaError(cause)) {
+      replication.stopReplica(spec);
+    } else {
+      replication.discardReplica(spec);
+    }
   }
 
   private void rebuildReplica(ReplicaSpec spec, RuntimeException cause) throws IOException {
-    throwIfOnlyReplica(cause);
     if (rebuildCounts.merge(spec, 1, Integer::sum) > MAX_REBUILD_COUNT) {
       stopReasons.put(
           spec.id(), "it is stopped, because its data is corrupted repeatedly; check the disk");

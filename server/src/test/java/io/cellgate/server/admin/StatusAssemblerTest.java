@@ -75,6 +75,6 @@ class StatusAssemblerTest {
         0,
         List.of(),
         List.of(),
-        new ReplicationStatus(1, 0, true, false, 1, 1, 1, ""));
+        new ReplicationStatus(1, 0, true, false, false, 1, 1, 1, ""));
   }
 }

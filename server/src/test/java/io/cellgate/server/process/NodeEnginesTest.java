@@ -30,6 +30,7 @@ final class NodeEnginesTest {
   private void openEngines(long clusterId) {
     try (NodeEngines engines = new NodeEngines(state, clusterId, SPECS, 8 << 20)) {
       assertThat(engines.openAll()).isEmpty();
+      SPECS.forEach(engines::adoptEngine);
     }
   }
 

@@ -36,6 +36,12 @@ final class LogInvariants {
     commits.add(new Commit(State.INITIAL, 0));
   }
 
+  /** Also permits a second election of each term, as after a revert of a majority. */
+  void expireHistory() {
+    expireCommits();
+    primaryByTerm.clear();
+  }
+
   int getElectionCount() {
     return primaryByTerm.size();
   }

@@ -108,7 +108,8 @@ final class SimulatedReplica {
     long window = 0;
     for (byte next : bytes) {
       window = (window << Byte.SIZE) | (next & 0xFF);
-      if (window >= initialPosition && window < 10 * initialPosition) {
+      long position = window >= shard.positionJumpNanos ? window - shard.positionJumpNanos : window;
+      if (position >= initialPosition && position < 10 * initialPosition) {
         syncedPositions.add(window);
       }
     }

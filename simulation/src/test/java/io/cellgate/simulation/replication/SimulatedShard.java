@@ -48,6 +48,9 @@ final class SimulatedShard {
   /** Every entry that {@link #write} has appended. */
   final List<EntryId> writes = new ArrayList<>();
 
+  /** How far a test has raised the position clocks. */
+  long positionJumpNanos;
+
   boolean corruptionExpected;
   boolean conflictExpected;
   private boolean writing;

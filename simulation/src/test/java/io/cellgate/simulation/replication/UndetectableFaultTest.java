@@ -85,26 +85,18 @@ final class UndetectableFaultTest {
     requireNoPrimaryLacksACommit();
   }
 
-  /**
-   * The revert of the disk and tmpfs alone is what the first machine finds when the node returns.
-   */
+  /** The copy's clocks have kept running, and it has reached no peer of the original. */
   @Test
   @ExpectedToFail(
-      value = "L3: the first machine's record verifies a disk that another machine has superseded",
+      value = "X-identity: a copy of a running machine has the original's instance and record",
       withExceptions = BrokenPromiseException.class)
-  void nodeThatRanOnAnotherMachineLosesNoWrite() {
-    SimulatedReplica moved = shard.getReplica(2);
-    shard.getReplicas(2, 3, 4).forEach(SimulatedReplica::kill);
-    MachineSnapshot firstMachine = moved.createMachineSnapshot();
-    moved.removeRollbackRecord();
-    shard.getReplicas(2, 3, 4).forEach(SimulatedReplica::start);
-    shard.waitUntilHealthy();
-    shard.waitUntil("the failback", () -> shard.getPrimaryIndex() == 0);
+  void cloneOfARunningMachineLosesNoWrite() {
     shard.getReplicas(3, 4).forEach(SimulatedReplica::kill);
+    MachineSnapshot clone = shard.getReplica(2).createMachineSnapshot();
     shard.runFor(3000);
     commitEntry();
     shard.getReplicas(0, 1).forEach(SimulatedReplica::kill);
-    moved.revertTo(firstMachine);
+    shard.getReplica(2).revertTo(clone);
     shard.getReplicas(2, 3, 4).forEach(SimulatedReplica::start);
     requireNoPrimaryLacksACommit();
   }

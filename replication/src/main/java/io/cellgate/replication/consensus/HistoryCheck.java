@@ -1,0 +1,66 @@
+package io.cellgate.replication.consensus;
+
+import io.cellgate.replication.EntryId;
+import io.cellgate.replication.HistoryConflictException;
+import io.cellgate.replication.RecoveryEpoch;
+import io.cellgate.replication.log.EntryLog;
+import io.cellgate.replication.log.TermStarts;
+
+/**
+ * Compares a follower's log with what its primary sends. Each check throws {@link
+ * HistoryConflictException} on a difference that only a majority's loss of data can cause.
+ */
+final class HistoryCheck {
+  private final LocalReplica replica;
+  private final EntryLog log;
+
+  HistoryCheck(LocalReplica replica) {
+    this.replica = replica;
+    this.log = replica.log;
+  }
+
+  /** {@code contained} is whether the log has the term and index of the primary's {@code entry}. */
+  void checkEntry(EntryId entry, boolean contained) {
+    EntryId committed = getProtectedCommit();
+    if (entry.index() <= committed.index()
+        ? !contained || entry.term() > committed.term()
+        : entry.term() < committed.term()) {
+      throw createConflict("entry " + entry, committed);
+    }
+  }
+
+  /** A reverted majority can use the term and index of {@code entry} a second time. */
+  void checkPosition(EntryId entry) {
+    if (entry.index() >= log.getBase().index()) {
+      EntryId own = log.getId(entry.index());
+      if (!own.equals(entry)) {
+        throw createConflict("entry " + entry, own);
+      }
+    }
+  }
+
+  void checkTermStarts(TermStarts primaryStarts) {
+    EntryId committed = getProtectedCommit();
+    if (!isLossAccepted(committed) && primaryStarts.excludesEntry(committed, log.getTermStarts())) {
+      throw createConflict("list of terms " + primaryStarts.entries(), committed);
+    }
+  }
+
+  /** After a forced recovery, entries that the state machine lacks are replaced with no rebuild. */
+  private EntryId getProtectedCommit() {
+    EntryId recorded = log.getRecordedCommit();
+    return recorded.index() > replica.getCommitted().index() && !isLossAccepted(recorded)
+        ? recorded
+        : replica.getCommitted();
+  }
+
+  private boolean isLossAccepted(EntryId own) {
+    return RecoveryEpoch.fromTerm(log.getTerm()) > RecoveryEpoch.fromTerm(own.term());
+  }
+
+  private HistoryConflictException createConflict(String primaryEvidence, EntryId own) {
+    return new HistoryConflictException(
+        "the primary's %s contradicts this replica's %s".formatted(primaryEvidence, own),
+        isLossAccepted(own));
+  }
+}

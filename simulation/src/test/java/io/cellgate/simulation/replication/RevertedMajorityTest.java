@@ -1,0 +1,155 @@
+package io.cellgate.simulation.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellgate.replication.EntryId;
+import io.cellgate.simulation.replication.ChecksumStateMachine.State;
+import io.cellgate.simulation.replication.SimulatedReplica.MachineSnapshot;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Replicas 2, 3 and 4 are reverted together. An intact replica keeps the write that they lost. */
+final class RevertedMajorityTest {
+  private final SimulatedShard shard = SimulatedShard.create();
+  private final SimulatedReplica intact = shard.getReplica(0);
+  private final List<SimulatedReplica> reverted = shard.getReplicas(2, 3, 4);
+
+  private List<MachineSnapshot> createSnapshots() {
+    List<MachineSnapshot> snapshots =
+        reverted.stream().map(SimulatedReplica::createMachineSnapshot).toList();
+    shard.runFor(600);
+    return snapshots;
+  }
+
+  /** Returns once a later entry has followed the commit to the disks. */
+  private EntryId commitEntry() {
+    EntryId entry = shard.write(shard.getReplica(shard.getPrimaryIndex()), 100);
+    shard.waitUntil("the commit", () -> shard.invariants.isCommitted(entry));
+    shard.runFor(1000);
+    return entry;
+  }
+
+  private void revertMajority(List<MachineSnapshot> snapshots) {
+    shard.getReplicas(0, 1).forEach(SimulatedReplica::kill);
+    shard.invariants.expireHistory();
+    for (int index = 0; index < reverted.size(); index++) {
+      reverted.get(index).revertTo(snapshots.get(index));
+      reverted.get(index).start();
+    }
+    shard.waitUntilHealthy();
+  }
+
+  private void writeEntries(int entryCount, int payloadBytes) {
+    for (int count = 0; count < entryCount; count++) {
+      shard.write(shard.getReplica(shard.getPrimaryIndex()), payloadBytes);
+      shard.runFor(10);
+    }
+    shard.runFor(1000);
+  }
+
+  private void assertIntactReplicaStops() {
+    shard.conflictExpected = true;
+    intact.start();
+    EntryId last = intact.log.getLastAppended();
+    shard.waitUntil("a conflict or a catch-up", () -> !intact.isAlive() || hasNewerLog(last));
+    assertThat(intact.conflict).isNotNull().matches(conflict -> !conflict.isLossAccepted());
+    assertThat(intact.log.getLastAppended()).isEqualTo(last);
+  }
+
+  private boolean hasNewerLog(EntryId last) {
+    return EntryId.LOG_ORDER.compare(intact.log.getLastAppended(), last) > 0;
+  }
+
+  @Test
+  void replicaThatRestartsBeforeItsEngineHasFlushedKeepsItsLog() {
+    State flushed = intact.storedState;
+    List<MachineSnapshot> snapshots = createSnapshots();
+    commitEntry();
+    revertMajority(snapshots);
+    intact.storedState = flushed;
+    assertIntactReplicaStops();
+  }
+
+  @Test
+  void replicaAcceptsNoSnapshotThatLacksItsCommit() {
+    List<MachineSnapshot> snapshots = createSnapshots();
+    commitEntry();
+    revertMajority(snapshots);
+    writeEntries(300, 500);
+    assertIntactReplicaStops();
+  }
+
+  @Test
+  void replicaAcceptsNoSnapshotFromAPrimaryThatGotOneItself() {
+    List<MachineSnapshot> snapshots = createSnapshots();
+    commitEntry();
+    revertMajority(snapshots);
+    writeEntries(300, 500);
+    SimulatedReplica rebuilt = shard.getReplica(1);
+    rebuilt.wipe();
+    rebuilt.start();
+    shard.waitUntil("the rebuilt replica is primary", () -> shard.getPrimaryIndex() == 1);
+    assertThat(rebuilt.getCounter("replication_snapshots_installed_total")).isPositive();
+    writeEntries(300, 500);
+    rebuilt.restart();
+    shard.waitUntil("its failback", () -> shard.getPrimaryIndex() == 1);
+    assertIntactReplicaStops();
+  }
+
+  /** Returns once two elections of one term have each committed entries at the same indexes. */
+  private void reuseTerm() {
+    List<MachineSnapshot> snapshots = createSnapshots();
+    shard.getReplica(0).log.transferPrimary(1);
+    shard.waitUntil("the transfer", () -> shard.getPrimaryIndex() == 1);
+    EntryId entry = commitEntry();
+    revertMajority(snapshots);
+    assertThat(shard.getReplica(shard.getPrimaryIndex()).log.getTerm()).isEqualTo(entry.term());
+  }
+
+  @Test
+  void replicaTellsTwoElectionsOfOneTermApart() {
+    reuseTerm();
+    writeEntries(10, 1);
+    assertIntactReplicaStops();
+  }
+
+  @Test
+  void replicaAcceptsNoSnapshotFromASecondElectionOfItsTerm() {
+    reuseTerm();
+    writeEntries(300, 500);
+    assertIntactReplicaStops();
+  }
+
+  /** Replica 1 misses the write, so it has no conflict, and follows the reverted primary. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void recoveryReturnsToTheStoppedReplicaOnlyIfAllOthersAreEmptied(boolean emptiesFollower) {
+    SimulatedReplica follower = shard.getReplica(1);
+    follower.kill();
+    shard.runFor(1000);
+    List<MachineSnapshot> snapshots = createSnapshots();
+    EntryId entry = commitEntry();
+    revertMajority(snapshots);
+    follower.start();
+    shard.waitUntilHealthy();
+    assertIntactReplicaStops();
+
+    shard.replicas.forEach(SimulatedReplica::powerOff);
+    reverted.forEach(SimulatedReplica::wipe);
+    if (emptiesFollower) {
+      follower.wipe();
+    }
+    shard.invariants.expireHistory();
+    shard.corruptionExpected = true;
+    shard.replicas.forEach(SimulatedReplica::start);
+    shard.runFor(3000);
+    shard.acceptDataLoss();
+    shard.waitUntilHealthy();
+    assertThat(intact.rebuildCount).isEqualTo(emptiesFollower ? 0 : 1);
+    if (emptiesFollower) {
+      assertThat(intact.log.getCommitted().index()).isGreaterThan(entry.index());
+    }
+  }
+}
