@@ -168,12 +168,15 @@ public final class ClusterAdmin implements AutoCloseable {
   }
 
   /** Returns the error of each process that has not received the faults and cannot read them. */
-  private synchronized Map<String, String> updateFaults(UnaryOperator<Faults> update) {
+  private Map<String, String> updateFaults(UnaryOperator<Faults> update) {
     if (!config.getSettings().allowFaults()) {
       throw new CommandException(
           "fault injection is disabled: allow_faults is false in " + config.getFile());
     }
-    Faults faults = update.apply(Faults.read(config));
+    return Faults.callWithLock(config, () -> distributeFaults(update.apply(Faults.read(config))));
+  }
+
+  private Map<String, String> distributeFaults(Faults faults) {
     faults.write(config);
     List<String> ids = config.getProcessIds();
     Map<String, String> errors = sendRequest(ids, new AdminRequest.SetFaults(faults));

@@ -45,7 +45,9 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 /** A cluster's certificate authority. It writes P-256 keys and certificates as PEM files. */
 public final class CertificateIssuer {
   private static final Duration AUTHORITY_VALIDITY = Duration.ofDays(20 * 365);
-  private static final Duration CLOCK_SKEW_ALLOWANCE = Duration.ofDays(1);
+
+  /** A host whose wall clock is behind, by any amount, must accept its peers. */
+  private static final Instant VALIDITY_START = Instant.EPOCH;
 
   private final ClusterConfig config;
   private final Secrets secrets;
@@ -138,12 +140,11 @@ public final class CertificateIssuer {
   private static X509v3CertificateBuilder createBuilder(
       X500Name issuer, X500Name subject, KeyPair keys, Duration validity)
       throws IOException, GeneralSecurityException {
-    Instant now = Instant.now();
     return new JcaX509v3CertificateBuilder(
             issuer,
             new BigInteger(127, new SecureRandom()),
-            Date.from(now.minus(CLOCK_SKEW_ALLOWANCE)),
-            Date.from(now.plus(validity)),
+            Date.from(VALIDITY_START),
+            Date.from(Instant.now().plus(validity)),
             subject,
             keys.getPublic())
         .addExtension(

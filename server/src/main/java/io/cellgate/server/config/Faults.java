@@ -1,5 +1,12 @@
 package io.cellgate.server.config;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+import io.cellgate.server.CommandException;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.util.function.Supplier;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -30,6 +37,20 @@ public record Faults(
 
   public static Faults read(ClusterConfig config) {
     return Objects.requireNonNullElse(Json.readFile(getFile(config), Faults.class), NONE);
+  }
+
+  /**
+   * Runs {@code update} while no other thread or command changes the faults. The file lock belongs
+   * to the process, so threads need the monitor.
+   */
+  public static synchronized <T> T callWithLock(ClusterConfig config, Supplier<T> update) {
+    Path lockFile = config.getFile().resolveSibling("faults.lock");
+    try (FileChannel channel = FileChannel.open(lockFile, CREATE, WRITE);
+        FileLock _ = channel.lock()) {
+      return update.get();
+    } catch (IOException e) {
+      throw new CommandException("cannot lock " + lockFile + ": " + e, e);
+    }
   }
 
   public void write(ClusterConfig config) {

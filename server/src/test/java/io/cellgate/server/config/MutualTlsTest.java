@@ -123,6 +123,15 @@ class MutualTlsTest {
   }
 
   @Test
+  void certificatesAreValidForAClockThatIsFarBehind() throws IOException {
+    for (String name : List.of(Secrets.AUTHORITY_NAME, Credentials.OPERATOR_ID, HOST)) {
+      X509CertificateHolder certificate =
+          CertificateIssuer.readPem(secrets.getCertificateFile(name), X509CertificateHolder.class);
+      assertThat(certificate.getNotBefore()).hasTime(0);
+    }
+  }
+
+  @Test
   void refusesPlaintext() throws Exception {
     assertThat(connectAsOperator(null)).isEqualTo("refused");
   }
