@@ -11,7 +11,7 @@ prepares, and Connector/J, which hides an error of PREPARE, committed half a tra
 under a 64th still gets memory from a reserve of an eighth, and all accounts without rights together get one 64th. Query memory, unread rows, transactions and long snapshots use
 the same class, and accounts without rights get a 64th of the connections.
 
-Listing [the router's resources](../router-resources.md) showed two more that such an account could fill: savepoint names and the messages of warnings had no length limit.
+Listing [the router's resources](../router-allocations.md) showed two more that such an account could fill: savepoint names and the messages of warnings had no length limit.
 
 | Rejected | Why |
 |---|---|

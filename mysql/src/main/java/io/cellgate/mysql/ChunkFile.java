@@ -83,7 +83,7 @@ final class ChunkFile {
       runOperation(
           () -> {
             if (file != null) {
-              storage.descriptors.release();
+              storage.descriptors.releaseForFile();
               file.close();
             }
             return new byte[0];
@@ -94,7 +94,7 @@ final class ChunkFile {
 
   private FileChannel openFile() throws IOException {
     if (file == null) {
-      if (!storage.descriptors.tryAcquire()) {
+      if (!storage.descriptors.tryAcquireForFile()) {
         throw new IOException(storage.descriptors.describeLimit());
       }
       try {
@@ -105,7 +105,7 @@ final class ChunkFile {
                 WRITE,
                 DELETE_ON_CLOSE);
       } catch (IOException e) {
-        storage.descriptors.release();
+        storage.descriptors.releaseForFile();
         throw e;
       }
     }

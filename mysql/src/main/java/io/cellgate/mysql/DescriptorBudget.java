@@ -14,10 +14,16 @@ public final class DescriptorBudget {
   /** For connections to nodes and from operators, files, and connections that are being refused. */
   static final int RESERVED_COUNT = 128;
 
+  /** One connection can open thousands of cursors, which must leave room for connections. */
+  private static final int DESCRIPTORS_PER_FILE = 4;
+
   private final LongSupplier limit;
   private final IntSupplier openCount;
   private int acquiredCount;
   private int otherCount;
+
+  /** Of {@link #acquiredCount}, those for files. */
+  private int fileCount;
 
   /** {@code openCount} counts all descriptors of the process, or returns -1 if it cannot. */
   DescriptorBudget(LongSupplier limit, IntSupplier openCount) {
@@ -60,10 +66,21 @@ public final class DescriptorBudget {
     acquiredCount--;
   }
 
+  synchronized boolean tryAcquireForFile() {
+    boolean isGranted = fileCount < getCapacity() / DESCRIPTORS_PER_FILE && tryAcquire();
+    fileCount += isGranted ? 1 : 0;
+    return isGranted;
+  }
+
+  synchronized void releaseForFile() {
+    fileCount--;
+    release();
+  }
+
   /** Describes why {@link #tryAcquire} has failed. */
   public synchronized String describeLimit() {
-    return "the router's limit of %d open files leaves %d for connections and cursors"
-        .formatted(limit.getAsLong(), getCapacity());
+    return "the router's limit of %d open files leaves %d for connections and cursors, and of those %d for cursors"
+        .formatted(limit.getAsLong(), getCapacity(), getCapacity() / DESCRIPTORS_PER_FILE);
   }
 
   private synchronized int getAcquiredCount() {

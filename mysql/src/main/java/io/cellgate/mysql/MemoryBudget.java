@@ -17,6 +17,11 @@ public final class MemoryBudget {
     reservation.reserve(byteCount, ProtocolError.RESOURCE_LIMIT_REACHED);
   }
 
+  /** Returns false, and reserves nothing, if the budget refuses {@code byteCount} more. */
+  public boolean tryReserve(long byteCount) {
+    return reservation.tryReserve(byteCount);
+  }
+
   public void release(long byteCount) {
     reservation.release(byteCount);
   }

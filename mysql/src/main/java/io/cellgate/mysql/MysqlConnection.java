@@ -2,7 +2,9 @@ package io.cellgate.mysql;
 
 import static java.util.Objects.requireNonNull;
 
+import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.runtime.BudgetReservation;
 import io.cellgate.core.runtime.Cancellable;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -24,6 +26,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * The server side of one client connection. It runs one command at a time, and buffers pipelined
@@ -43,6 +46,7 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
   private final ResponseBatch batch;
   private final PacketSequence sequence = new PacketSequence();
   private final MemoryBudget memoryBudget;
+  private final BudgetReservation inputMemory;
   private final PacketDecoder decoder;
   private final PacketWriter packets;
   private final ResponseWriter responses;
@@ -73,10 +77,14 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
     this.settings = settings;
     this.batch = batch;
     this.memoryBudget = new MemoryBudget(settings.memoryBudget(), this::getBudgetOwner);
+    this.inputMemory = new BudgetReservation(settings.bufferBudget(), this::getBudgetOwner);
     this.decoder = new PacketDecoder(memoryBudget, sequence);
     this.packets =
         new PacketWriter(
-            channel, sequence, new MemoryBudget(settings.outputBudget(), this::getBudgetOwner));
+            channel,
+            sequence,
+            new MemoryBudget(settings.outputBudget(), this::getBudgetOwner),
+            new MemoryBudget(settings.bufferBudget(), this::getBudgetOwner));
     this.responses = new ResponseWriter(this, packets);
     this.authenticator = new Authenticator(this, packets, settings);
     this.dispatcher = new CommandDispatcher(this, responses, settings);
@@ -346,6 +354,7 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
     writeTimeout.cancel();
     idleCheck.cancel();
     takeInput().release();
+    inputMemory.releaseAll();
     decoder.releaseMemory();
     dispatcher.closeStatements();
     getHandler().close();
@@ -369,11 +378,12 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
     if (packets.hasUnsentPackets()) {
       batch.add(packets);
     }
-    if (input.isReadable()) {
+    if (input.isReadable() && !isClosed) {
       input.discardSomeReadBytes();
     } else {
       takeInput().release();
     }
+    reserveInputMemory();
     if (isDisconnected) {
       if (!hasUnfinishedWork()) {
         close();
@@ -385,6 +395,20 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
     boolean hasRoom = input.readableBytes() < MAX_PIPELINED_BYTES;
     if (hasRoom != channel.config().isAutoRead()) {
       channel.config().setAutoRead(hasRoom);
+    }
+  }
+
+  /** Input that has been read cannot be refused singly, so a refusal closes the connection. */
+  private void reserveInputMemory() {
+    long byteCount = isClosed ? 0 : (long) input.capacity() + decoder.getUnreservedBytes();
+    try {
+      inputMemory.reserve(byteCount - inputMemory.getBytes(), ClusterError.OVERLOADED);
+    } catch (DatabaseException e) {
+      LOGGER
+          .atLevel(isAuthenticated ? Level.INFO : Level.DEBUG)
+          .log("Closing connection {}: {}", id, e.getMessage());
+      takeInput().release();
+      close();
     }
   }
 

@@ -13,7 +13,10 @@ final class PacketDecoder {
   static final int HEADER_LENGTH = 4;
   static final int MAX_PACKET_LENGTH = 0xFFFFFF;
 
-  /** Shorter payloads are limited by the connection count; longer ones by the memory budget. */
+  /**
+   * Shorter payloads count against the buffer budget while incomplete; longer ones against the
+   * memory budget.
+   */
   static final int SMALL_PAYLOAD_BYTES = 16 * 1024;
 
   private static final byte[] EMPTY = {};
@@ -72,6 +75,11 @@ final class PacketDecoder {
   /** Returns whether a payload has begun and not ended. */
   boolean isInPayload() {
     return isInPacket || !isLastPacket;
+  }
+
+  /** Returns the memory of an incomplete payload that is too small for the memory budget. */
+  int getUnreservedBytes() {
+    return reservedBytes == 0 ? payload.length : 0;
   }
 
   /** Returns the memory of the payloads read so far to the budget. */

@@ -8,17 +8,21 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Frames payloads into one buffer, so that a short response is one write system call. */
 final class PacketWriter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PacketWriter.class);
   private static final int INITIAL_BUFFER_BYTES = 512;
   private static final int FLUSH_THRESHOLD_BYTES = 32 * 1024;
 
-  /** Shorter buffers are limited by the connection count and the channel's writability. */
+  /** Shorter buffers are charged only if the kernel does not take them at once. */
   private static final int SMALL_BUFFER_BYTES = 16 * 1024;
 
   private final Channel channel;
   private final MemoryBudget outputBudget;
+  private final MemoryBudget bufferBudget;
   private final PacketSequence sequence;
 
   /** Null between responses, so that an idle connection holds no buffer. */
@@ -30,7 +34,12 @@ final class PacketWriter {
   /** What {@link #outputBudget} holds for {@link #buffer}. */
   private int reservedBytes;
 
-  PacketWriter(Channel channel, PacketSequence sequence, MemoryBudget outputBudget) {
+  PacketWriter(
+      Channel channel,
+      PacketSequence sequence,
+      MemoryBudget outputBudget,
+      MemoryBudget bufferBudget) {
+    this.bufferBudget = bufferBudget;
     this.outputBudget = outputBudget;
     this.channel = channel;
     this.sequence = sequence;
@@ -88,7 +97,11 @@ final class PacketWriter {
 
   void flush() {
     if (buffer != null) {
+      int capacity = buffer.capacity();
       sendBuffer(takeBuffer(buffer.writerIndex(completeLength)));
+      if (reservedBytes == 0 && hasQueuedOutput()) {
+        reserveQueuedBuffer(capacity);
+      }
       releaseAfterWrite();
     }
   }
@@ -119,16 +132,33 @@ final class PacketWriter {
     releaseAfterWrite();
   }
 
-  /** Writes complete in order, and fail when the channel closes. */
+  private boolean hasQueuedOutput() {
+    return channel.isActive()
+        && channel.bytesBeforeUnwritable() < channel.config().getWriteBufferHighWaterMark();
+  }
+
+  /** A response cannot be taken back, so a refusal closes the connection. */
+  private void reserveQueuedBuffer(int byteCount) {
+    if (bufferBudget.tryReserve(byteCount)) {
+      releaseAfterWrite(bufferBudget, byteCount);
+    } else {
+      LOGGER.info("Closing {}: the memory for connection buffers is in use", channel);
+      var _ = channel.close();
+    }
+  }
+
   private void releaseAfterWrite() {
     int byteCount = reservedBytes;
     if (byteCount > 0) {
       reservedBytes = 0;
-      var _ =
-          channel
-              .writeAndFlush(Unpooled.EMPTY_BUFFER)
-              .addListener(_ -> outputBudget.release(byteCount));
+      releaseAfterWrite(outputBudget, byteCount);
     }
+  }
+
+  /** Writes complete in order, and fail when the channel closes. */
+  private void releaseAfterWrite(MemoryBudget budget, int byteCount) {
+    var _ =
+        channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> budget.release(byteCount));
   }
 
   private int createHeader(int length) {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param writeTimeout how long a client may leave a response unread
  * @param memoryBudget for large payloads, prepared statements, cursors and user variables
  * @param outputBudget for rows that clients have not read, which are in direct memory
+ * @param bufferBudget for pipelined input, incomplete small payloads and unread small responses
  */
 public record ServerSettings(
     String serverVersion,
@@ -24,4 +25,5 @@ public record ServerSettings(
     Duration writeTimeout,
     SharedBudget memoryBudget,
     SharedBudget outputBudget,
+    SharedBudget bufferBudget,
     CursorStorage cursorStorage) {}

@@ -15,6 +15,8 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What one connection can make a server hold. */
 class ClientMemoryTest {
@@ -38,6 +40,28 @@ class ClientMemoryTest {
     assertThat(client.budget.getUsedBytes()).isZero();
     client.sendBytes(Arrays.copyOfRange(packet, 100, 100_004));
     assertThat(client.budget.getUsedBytes()).isBetween(100_000L, 200_000L);
+  }
+
+  @Test
+  void unreadSmallResponsesAreChargedAndCloseTheConnectionWithoutMemory() {
+    client
+        .channel
+        .pipeline()
+        .addFirst(
+            new ChannelOutboundHandlerAdapter() {
+              @Override
+              public void flush(ChannelHandlerContext context) {}
+            });
+    client.sendCommand(QUERY, new byte[1000]);
+    assertThat(client.bufferBudget.getUsedBytes()).isGreaterThan(1000);
+    assertThat(client.channel.isOpen()).isTrue();
+
+    MemoryBudget other = new MemoryBudget(client.bufferBudget, client.handler::getBudgetOwner);
+    long freeBytes = WireClient.BUDGET_BYTES - client.bufferBudget.getUsedBytes();
+    other.reserve(freeBytes);
+    client.sendCommand(QUERY, new byte[1000]);
+    assertThat(client.channel.isOpen()).isFalse();
+    other.release(freeBytes);
   }
 
   @Test
@@ -110,9 +134,10 @@ class ClientMemoryTest {
     other.release(WireClient.BUDGET_BYTES);
   }
 
-  @Test
-  void cursorFileLeavesReservedDescriptors() {
-    client.descriptorLimit = DescriptorBudget.RESERVED_COUNT;
+  @ParameterizedTest
+  @ValueSource(longs = {0, 3})
+  void cursorFileLeavesDescriptorsForTheProcessAndConnections(long freeCount) {
+    client.descriptorLimit = DescriptorBudget.RESERVED_COUNT + freeCount;
     executeWithCursor(Collections.nCopies(6, createRow(50_000)));
     skipPayloads(3);
     client.sendCommand(FETCH, "01000000 01000000");

@@ -28,6 +28,7 @@ final class WireClient {
   final EmbeddedChannel channel = new EmbeddedChannel();
   final SharedBudget budget = new SharedBudget("commands", BUDGET_BYTES);
   final SharedBudget outputBudget = new SharedBudget("unread rows", BUDGET_BYTES);
+  final SharedBudget bufferBudget = new SharedBudget("connection buffers", BUDGET_BYTES);
 
   /** The limit of open files, of which the process holds none besides those of cursors. */
   long descriptorLimit = Long.MAX_VALUE;
@@ -53,6 +54,7 @@ final class WireClient {
             Duration.ofSeconds(60),
             budget,
             outputBudget,
+            bufferBudget,
             new CursorStorage(
                 Path.of(System.getProperty("java.io.tmpdir")),
                 CURSOR_BYTES,
@@ -184,5 +186,6 @@ final class WireClient {
     assertThat(handler.closeCount).isOne();
     assertThat(budget.getUsedBytes()).isZero();
     assertThat(outputBudget.getUsedBytes()).isZero();
+    assertThat(bufferBudget.getUsedBytes()).isZero();
   }
 }

@@ -8,6 +8,7 @@ import io.cellgate.core.shard.ShardProgram;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +29,15 @@ public final class Warnings {
 
   private static final ScopedValue<Warnings> CURRENT = ScopedValue.newInstance();
 
+  private static final int WARNING_OVERHEAD_BYTES = 160;
+
+  private final LongPredicate isMemoryGranted;
   private List<Warning> retained = List.of();
+
+  /** An upper bound, since removals do not lower it. */
+  private long retainedBytes;
+
+  private boolean isTruncated;
   private long count;
   private long noteCount;
   private boolean isStrict;
@@ -36,6 +45,15 @@ public final class Warnings {
 
   /** The first warning that strict mode would have thrown, even if it is not retained. */
   private @Nullable DatabaseException strictError;
+
+  public Warnings() {
+    this(_ -> true);
+  }
+
+  /** {@code isMemoryGranted} gets the total bytes that retaining one more warning would take. */
+  public Warnings(LongPredicate isMemoryGranted) {
+    this.isMemoryGranted = isMemoryGranted;
+  }
 
   /** Raises a warning, or throws it if the statement is a write and strict mode covers its code. */
   public static void raiseWarning(ErrorCode code, String message) {
@@ -162,6 +180,15 @@ public final class Warnings {
     return retained;
   }
 
+  public long getRetainedBytes() {
+    return retainedBytes;
+  }
+
+  /** Returns whether a warning was not retained for lack of memory. */
+  public boolean isTruncated() {
+    return isTruncated;
+  }
+
   /** Returns the number of all conditions, retained or not. */
   public long getCount() {
     return count;
@@ -174,6 +201,8 @@ public final class Warnings {
   /** Prepares for another statement or attempt. Lists that were returned stay as they are. */
   public void clear() {
     retained = List.of();
+    retainedBytes = 0;
+    isTruncated = false;
     count = 0;
     noteCount = 0;
     isStrict = false;
@@ -204,8 +233,14 @@ public final class Warnings {
     if (retained.isEmpty()) {
       retained = new ArrayList<>();
     }
-    if (retained.size() < MAX_RETAINED_COUNT) {
-      retained.add(warning);
+    if (retained.size() < MAX_RETAINED_COUNT && !isTruncated) {
+      long byteCount =
+          retainedBytes + WARNING_OVERHEAD_BYTES + 2L * warning.condition().getMessage().length();
+      isTruncated = !isMemoryGranted.test(byteCount);
+      if (!isTruncated) {
+        retainedBytes = byteCount;
+        retained.add(warning);
+      }
     }
   }
 

@@ -17,11 +17,12 @@ class ConcurrentFaultsIT {
     try (TestCluster cluster = TestCluster.start(1)) {
       List<String> ids = cluster.getConfig().getProcessIds();
       try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-        ids.forEach(id -> executor.execute(() -> {
-          try (ClusterAdmin admin = new ClusterAdmin(cluster.getConfig())) {
-            admin.setLag(id, Duration.ofMillis(1));
-          }
-        }));
+        ids.forEach(id ->
+            executor.execute(() -> {
+              try (ClusterAdmin admin = new ClusterAdmin(cluster.getConfig())) {
+                admin.setLag(id, Duration.ofMillis(1));
+              }
+            }));
       }
 
       assertThat(Faults.read(cluster.getConfig()).lagNanosById()).containsOnlyKeys(ids);

@@ -1,6 +1,8 @@
 package io.cellgate.router.session;
 
+import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
+import io.cellgate.mysql.MemoryBudget;
 import io.cellgate.sql.Warning;
 import io.cellgate.sql.Warnings;
 import java.util.List;
@@ -10,15 +12,27 @@ import java.util.List;
  * Every statement replaces the conditions when it ends, except those that only show them.
  */
 final class Diagnostics {
-  /** What the running statement has raised. */
-  final Warnings current = new Warnings();
+  /** Enough for any error, so that it is shown even while the budget is used up. */
+  private static final int UNRESERVED_BYTES = 2048;
 
+  /** What the running statement has raised. */
+  final Warnings current = new Warnings(this::tryReserveMemory);
+
+  private final MemoryBudget memoryBudget;
+  private long reservedBytes;
+  private long conditionBytes;
+  private boolean isTruncated;
+  private boolean isClosed;
   private List<Warning> conditions = List.of();
   private long warningCount;
   private long errorCount;
   private boolean keepsConditions;
   private long rowCount;
   private long foundRows;
+
+  Diagnostics(MemoryBudget memoryBudget) {
+    this.memoryBudget = memoryBudget;
+  }
 
   /** Makes the running statement, unless it fails, leave the previous one's conditions. */
   void keepConditions() {
@@ -39,6 +53,8 @@ final class Diagnostics {
     if (!keepsConditions) {
       warningCount = count;
       errorCount = 0;
+      conditionBytes = current.getRetainedBytes();
+      isTruncated = current.isTruncated();
       conditions =
           count == current.getCount()
               ? current.getRetained()
@@ -49,6 +65,7 @@ final class Diagnostics {
     keepsConditions = false;
     rowCount = affectedRows;
     current.clear();
+    releaseMemoryAbove(computeChargedBytes(conditionBytes));
     return count;
   }
 
@@ -67,7 +84,19 @@ final class Diagnostics {
     foundRows = 0;
   }
 
+  /** Releases all memory. Statements that outlast their connection reserve none. */
+  void close() {
+    isClosed = true;
+    releaseMemoryAbove(0);
+  }
+
+  /** Throws error 9002 in place of an incomplete list. */
   List<Warning> getConditions() {
+    if (isTruncated) {
+      throw ClusterError.OVERLOADED.toException(
+          "Router is overloaded: it had no memory for the %d warnings of the previous statement"
+              .formatted(warningCount));
+    }
     return conditions;
   }
 
@@ -90,5 +119,27 @@ final class Diagnostics {
 
   void setFoundRows(long foundRows) {
     this.foundRows = foundRows;
+  }
+
+  private boolean tryReserveMemory(long currentBytes) {
+    long missingBytes =
+        computeChargedBytes(conditionBytes) + computeChargedBytes(currentBytes) - reservedBytes;
+    if (missingBytes <= 0) {
+      return true;
+    }
+    boolean isGranted = !isClosed && memoryBudget.tryReserve(missingBytes);
+    reservedBytes += isGranted ? missingBytes : 0;
+    return isGranted;
+  }
+
+  private void releaseMemoryAbove(long byteCount) {
+    if (reservedBytes > byteCount) {
+      memoryBudget.release(reservedBytes - byteCount);
+      reservedBytes = byteCount;
+    }
+  }
+
+  private static long computeChargedBytes(long byteCount) {
+    return Math.max(0, byteCount - UNRESERVED_BYTES);
   }
 }

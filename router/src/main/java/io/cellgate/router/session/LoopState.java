@@ -29,6 +29,7 @@ final class LoopState {
   final AdmissionControl admission;
   final Normalizer normalizer = new Normalizer();
   final Map<Integer, Session> sessions = new HashMap<>();
+  final PendingLogins pendingLogins;
   private final long clusterId;
   private long encodedPosition = -1;
   private List<StateChange> encodedToken = List.of();
@@ -39,6 +40,7 @@ final class LoopState {
     this.responseBatch = new ResponseBatch(loop::execute);
     this.cluster = sqlLoop.cluster();
     this.admission = new AdmissionControl(loop, cluster::isRecovering);
+    this.pendingLogins = new PendingLogins(loop, sessions);
     this.clusterId = clusterId;
     this.accounts = new AccountRefresher(loop, cluster, catalogs);
   }

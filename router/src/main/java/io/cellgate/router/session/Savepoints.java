@@ -1,10 +1,11 @@
 package io.cellgate.router.session;
 
+import io.cellgate.mysql.MemoryBudget;
 import io.cellgate.sql.SqlError;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The named savepoints of one transaction, oldest first. */
+/** The named savepoints of one transaction, oldest first, charged to the router's memory budget. */
 final class Savepoints {
   /** The id of a savepoint that was set before the transaction's first statement. */
   static final int START = -1;
@@ -12,10 +13,21 @@ final class Savepoints {
   private static final int MAX_COUNT = 1024;
   private static final int MAX_NAME_LENGTH = 256;
 
-  private record Savepoint(String name, int id) {}
+  private static final int SAVEPOINT_OVERHEAD_BYTES = 80;
 
+  private record Savepoint(String name, int id) {
+    long estimateBytes() {
+      return SAVEPOINT_OVERHEAD_BYTES + 2L * name.length();
+    }
+  }
+
+  private final MemoryBudget memoryBudget;
   private final List<Savepoint> entries = new ArrayList<>();
   private int startId;
+
+  Savepoints(MemoryBudget memoryBudget) {
+    this.memoryBudget = memoryBudget;
+  }
 
   /** Returns the transaction's own id for {@link #START}. */
   int getStartId() {
@@ -31,35 +43,57 @@ final class Savepoints {
       throw SqlError.IDENTIFIER_TOO_LONG.toException(
           "Savepoint name '%.100s' is longer than %d characters".formatted(name, MAX_NAME_LENGTH));
     }
-    entries.removeIf(entry -> entry.name().equalsIgnoreCase(name));
-    if (entries.size() >= MAX_COUNT) {
+    int replacedIndex = searchIndex(name);
+    if (replacedIndex < 0 && entries.size() >= MAX_COUNT) {
       throw SqlError.LIMIT_REACHED.toException(
           "A transaction is limited to " + MAX_COUNT + " savepoints");
     }
-    entries.add(new Savepoint(name, id));
+    Savepoint savepoint = new Savepoint(name, id);
+    memoryBudget.reserve(savepoint.estimateBytes());
+    if (replacedIndex >= 0) {
+      removeRange(replacedIndex, replacedIndex + 1);
+    }
+    entries.add(savepoint);
   }
 
   /** Removes the savepoints after {@code name}, and returns its id. */
   int removeAfter(String name) {
-    entries.subList(findIndex(name) + 1, entries.size()).clear();
+    removeRange(findIndex(name) + 1, entries.size());
     return entries.getLast().id();
   }
 
   /** Removes {@code name} and the savepoints after it. */
   void removeFrom(String name) {
-    entries.subList(findIndex(name), entries.size()).clear();
+    removeRange(findIndex(name), entries.size());
   }
 
   void clear() {
-    entries.clear();
+    if (!entries.isEmpty()) {
+      removeRange(0, entries.size());
+    }
+  }
+
+  private void removeRange(int start, int end) {
+    List<Savepoint> removed = entries.subList(start, end);
+    memoryBudget.release(removed.stream().mapToLong(Savepoint::estimateBytes).sum());
+    removed.clear();
   }
 
   private int findIndex(String name) {
+    int index = searchIndex(name);
+    if (index < 0) {
+      throw SqlError.UNKNOWN_SAVEPOINT.toException("SAVEPOINT " + name + " does not exist");
+    }
+    return index;
+  }
+
+  /** Returns -1 if there is no savepoint {@code name}. */
+  private int searchIndex(String name) {
     for (int index = 0; index < entries.size(); index++) {
       if (entries.get(index).name().equalsIgnoreCase(name)) {
         return index;
       }
     }
-    throw SqlError.UNKNOWN_SAVEPOINT.toException("SAVEPOINT " + name + " does not exist");
+    return -1;
   }
 }

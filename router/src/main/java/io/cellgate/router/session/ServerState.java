@@ -54,7 +54,7 @@ final class ServerState {
     SessionLimits limits = options.limits();
     memoryBudget =
         new SharedBudget(
-            "large commands, prepared statements, cursors and user variables",
+            "large commands, prepared statements, cursors, savepoints, warnings and user variables",
             limits.sharedMemoryBytes());
     connectionPermits = new Semaphore(limits.maxConnections());
     restrictedConnectionPermits = new SharedBudget("connections", limits.maxConnections());

@@ -46,7 +46,7 @@ public final class SessionState implements StatementEnvironment, VariableReader 
   final ServerState server;
   final LoopState loop;
   final MysqlConnection connection;
-  final Diagnostics diagnostics = new Diagnostics();
+  final Diagnostics diagnostics;
   private final SessionToken token = new SessionToken();
   public final UserVariables userVariables;
   public final TransactionState transaction;
@@ -85,6 +85,8 @@ public final class SessionState implements StatementEnvironment, VariableReader 
     this.server = server;
     this.loop = loop;
     this.connection = connection;
+    this.diagnostics = new Diagnostics(connection.getMemoryBudget());
+    var _ = connection.getChannel().closeFuture().addListener(_ -> diagnostics.close());
     this.userVariables = new UserVariables(connection.getMemoryBudget());
     this.settings = server.defaultSettings;
     this.transaction = new TransactionState(this);

@@ -64,6 +64,7 @@ public final class SqlServer implements AutoCloseable {
             limits.writeTimeout(),
             server.memoryBudget,
             new SharedBudget("unread rows", 2 * limits.sharedMemoryBytes()),
+            new SharedBudget("connection buffers", limits.sharedMemoryBytes()),
             new CursorStorage(
                 Path.of(System.getProperty("java.io.tmpdir")),
                 MAX_CURSOR_BYTES,
@@ -139,19 +140,40 @@ public final class SqlServer implements AutoCloseable {
     LoopState loop = requireNonNull(loopsByChannelLoop.get(channel.eventLoop()));
     int id = lastConnectionId.updateAndGet(lastId -> lastId % Integer.MAX_VALUE + 1);
     MysqlConnection connection = new MysqlConnection(channel, id, settings, loop.responseBatch);
-    if (!descriptors.tryAcquire()) {
-      refuseClient(connection, descriptors.describeLimit());
-      return;
-    }
-    var _ = channel.closeFuture().addListener(_ -> descriptors.release());
-    if (server.connectionPermits.tryAcquire()) {
+    String problem = acquireConnectionPermits();
+    if (problem == null) {
+      var _ = channel.closeFuture().addListener(_ -> descriptors.release());
       server.counters.connections.increment();
       Session session = new Session(server, loop, connection);
       loop.sessions.put(id, session);
+      loop.pendingLogins.add(id);
       connection.start(session);
+    } else if (loop.pendingLogins.tryCloseOldest()) {
+      // The closed session releases its permit in a task, which precedes this one.
+      channel
+          .eventLoop()
+          .execute(() -> {
+            if (channel.isActive()) {
+              acceptClient(channel);
+            }
+          });
     } else {
-      refuseClient(connection, "the limit is " + server.options.limits().maxConnections());
+      refuseClient(connection, problem);
     }
+  }
+
+  /**
+   * Takes a descriptor and a connection permit and returns null, or describes the reached limit.
+   */
+  private @Nullable String acquireConnectionPermits() {
+    if (!descriptors.tryAcquire()) {
+      return descriptors.describeLimit();
+    }
+    if (!server.connectionPermits.tryAcquire()) {
+      descriptors.release();
+      return "the limit is " + server.options.limits().maxConnections();
+    }
+    return null;
   }
 
   private void refuseClient(MysqlConnection connection, String reason) {

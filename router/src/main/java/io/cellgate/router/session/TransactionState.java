@@ -41,7 +41,7 @@ public final class TransactionState {
   final RollbackErrors rollbacks;
 
   private final SessionState state;
-  private final Savepoints savepoints = new Savepoints();
+  private final Savepoints savepoints;
   private Kind kind = Kind.AUTOCOMMIT;
   private @Nullable BudgetReservation heldPermits;
 
@@ -82,6 +82,7 @@ public final class TransactionState {
 
   TransactionState(SessionState state) {
     this.state = state;
+    this.savepoints = new Savepoints(state.connection.getMemoryBudget());
     this.catalogChecks = new CatalogChecks(state);
     this.rollbacks = new RollbackErrors(state);
   }

@@ -1,0 +1,111 @@
+package io.cellgate.router.session;
+
+import static io.cellgate.router.session.Sql.assertFails;
+import static io.cellgate.router.session.Sql.execute;
+import static io.cellgate.router.session.Sql.queryRow;
+import static io.cellgate.router.session.Sql.queryRows;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** What each connection holds in small amounts counts against the limits of the router. */
+class ConnectionMemoryTest extends SessionFixture {
+  private static final int MEMORY_BYTES = 100_000;
+  private static final String HOLD_MEMORY = "SET @a = REPEAT('x', 99000)";
+  private static final String RAISE_WARNINGS = "SELECT 0" + " + 'x'".repeat(100);
+
+  @Test
+  void savepointsAreChargedUntilRemoved() throws SQLException {
+    int port = startRouter(10);
+    Connection holder = server.connect(port);
+    Connection other = server.connect(port);
+    execute(holder, "BEGIN");
+    for (int index = 0; index < 20; index++) {
+      execute(holder, "SAVEPOINT " + "s".repeat(200) + index);
+    }
+    assertFails(other, HOLD_MEMORY, 9002);
+
+    execute(holder, "ROLLBACK TO SAVEPOINT " + "s".repeat(200) + 0);
+    for (int round = 0; round < 20; round++) {
+      execute(holder, "SAVEPOINT repeated");
+    }
+    execute(other, HOLD_MEMORY);
+    holder.close();
+    TestServer.waitUntil(
+        () -> catchThrowable(() -> execute(other, "SET @a = REPEAT('x', 99800)")) == null);
+  }
+
+  @Test
+  void warningsAreChargedUntilReplaced() throws SQLException {
+    int port = startRouter(10);
+    Connection holder = server.connect(port);
+    Connection other = server.connect(port);
+    execute(holder, RAISE_WARNINGS);
+    assertThat(queryRows(holder, "SHOW WARNINGS")).hasSize(100);
+    assertFails(other, HOLD_MEMORY, 9002);
+
+    execute(holder, "SELECT 1");
+    execute(other, HOLD_MEMORY, "SET @a = NULL");
+    execute(holder, RAISE_WARNINGS);
+    holder.close();
+    TestServer.waitUntil(() -> catchThrowable(() -> execute(other, HOLD_MEMORY)) == null);
+  }
+
+  @Test
+  void warningsWithoutMemoryAreCountedAndTheirListIsRefused() throws SQLException {
+    int port = startRouter(10);
+    execute(server.connect(port), HOLD_MEMORY);
+    Connection client = server.connect(port);
+
+    execute(client, RAISE_WARNINGS);
+    assertThat(queryRow(client, "SHOW COUNT(*) WARNINGS")).isEqualTo("100");
+    assertFails(client, "SHOW WARNINGS", 9002);
+    assertThat(queryRows(client, "SHOW WARNINGS")).singleElement().asString().contains("9002");
+  }
+
+  @Test
+  void incompletePayloadWithoutMemoryClosesItsConnection() throws IOException {
+    try (Socket socket = openSocket(startRouter(10))) {
+      byte[] packetStart = new byte[1900];
+      packetStart[1] = 0x3E;
+      packetStart[3] = 1;
+      socket.getOutputStream().write(packetStart);
+
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    }
+  }
+
+  @Test
+  void socketWithoutLoginYieldsToANewConnection() throws IOException, SQLException {
+    int port = startRouter(2);
+    Connection established = server.connect(port);
+    try (Socket socket = openSocket(port)) {
+      TestServer.waitUntil(() -> catchThrowable(() -> server.connect(port)) == null);
+
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+      assertFails(() -> server.connect(port), 1040);
+      execute(established, TOTAL);
+    }
+  }
+
+  /** Returns a connection that has read the greeting. */
+  private static Socket openSocket(int port) throws IOException {
+    Socket socket = new Socket(InetAddress.getLoopbackAddress(), port);
+    socket.setSoTimeout(20_000);
+    socket.getInputStream().skipNBytes(socket.getInputStream().read() + 3);
+    return socket;
+  }
+
+  private int startRouter(int maxConnections) {
+    Duration timeout = Duration.ofMinutes(10);
+    return server.startRouter(
+        new SessionLimits(maxConnections, 1 << 20, 9, 9, 1, timeout, timeout, MEMORY_BYTES), null);
+  }
+}
