@@ -1,5 +1,10 @@
 package io.cellgate.sql.catalog;
 
+import org.jspecify.annotations.Nullable;
+import io.cellgate.core.shard.Locking;
+import io.cellgate.core.shard.LockMode;
+import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.ShardView;
 import io.cellgate.sql.SqlError;
@@ -18,6 +23,9 @@ public final class UniqueViolations {
   /** No index entry continues with this byte, and the key is discarded with the index. */
   private static final int KEY_SUFFIX = 0xFF;
 
+  private static final Locking EXCLUSIVE_NOWAIT =
+      new Locking(LockMode.EXCLUSIVE, Locking.WaitPolicy.NOWAIT);
+
   private UniqueViolations() {}
 
   public static void recordViolation(
@@ -26,11 +34,28 @@ public final class UniqueViolations {
     view.put(getKey(table, index), CatalogKeys.startValue().writeString(message).toByteArray());
   }
 
-  /** Locks {@code key}, which came from {@link #getKey}, and throws error 1062 if it is present. */
+  /**
+   * Locks {@code key}, which came from {@link #getKey}, and throws error 1062 if it is present. The
+   * caller holds the lock that serializes all DDL, so it gets error 1205 instead of waiting.
+   */
   static void requireNone(ShardView view, byte[] key) {
-    byte[] value = view.getForUpdate(key);
-    if (value != null) {
-      throw SqlError.DUPLICATE_KEY.toException(CatalogKeys.openValue(value).readString());
+    // Overlapping writers of duplicates can hold the lock for ever.
+    requireAbsent(view.get(key));
+    try {
+      requireAbsent(view.getLockingReader().get(key, EXCLUSIVE_NOWAIT));
+    } catch (DatabaseException error) {
+      throw error.hasCode(ClusterError.LOCK_NOWAIT)
+          ? ClusterError.LOCK_WAIT_TIMEOUT.toException(
+              "Lock wait timeout exceeded: an open transaction has written a duplicate of the new"
+                  + " unique key")
+          : error;
+    }
+    requireAbsent(view.getForUpdate(key));
+  }
+
+  private static void requireAbsent(byte @Nullable [] violation) {
+    if (violation != null) {
+      throw SqlError.DUPLICATE_KEY.toException(CatalogKeys.openValue(violation).readString());
     }
   }
 
