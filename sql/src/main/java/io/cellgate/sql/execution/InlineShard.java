@@ -41,7 +41,7 @@ final class InlineShard implements ShardView {
     if (request.continuation() == null) {
       task.run();
     } else {
-      loop.execute(task);
+      loop.executeAfterIo(task);
     }
   }
 

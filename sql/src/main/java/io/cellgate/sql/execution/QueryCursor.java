@@ -95,10 +95,10 @@ final class QueryCursor {
     return true;
   }
 
-  /** Runs {@code nextStep} after the other tasks of the event loop, such as a KILL. */
+  /** Runs {@code nextStep} after the loop's I/O and timers, such as a KILL or a timeout. */
   private void yieldLoop(Runnable nextStep) {
     Callback<Runnable> callback = execution.awaitResult(Runnable::run);
-    execution.context.environment().getLoop().execute(() -> callback.onSuccess(nextStep));
+    execution.context.environment().getLoop().executeAfterIo(() -> callback.onSuccess(nextStep));
   }
 
   private void unlockSurplus(byte[] lastSortKey) {

@@ -94,6 +94,13 @@ class EvaluationCostTest {
   }
 
   @Test
+  void longHavingConditionYieldsToIoAndTimers() {
+    String list = joinTerms(20_000, term -> Integer.toString(term + ROW_COUNT));
+    database.run("SELECT id + 0 AS g FROM t GROUP BY g HAVING g IN (" + list + ")");
+    assertThat(database.loop.getIoPollCount()).isGreaterThan(5);
+  }
+
+  @Test
   void documentWithTooManyTokensIsStoredButNotParsedToATree() {
     database.run("UPDATE t SET document = CONCAT('[', REPEAT('[],', 1000000), '1]') WHERE id = 0");
     assertThat(database.run("SELECT LENGTH(document), JSON_VALID(document) FROM t WHERE id = 0"))

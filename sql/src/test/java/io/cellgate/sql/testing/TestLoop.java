@@ -23,6 +23,7 @@ public final class TestLoop implements EventLoop {
   private final RandomGenerator random = new SplittableRandom(1);
   private long nowNanos;
   private long nextSequence;
+  private int ioPollCount;
 
   /** Returns false if no task was pending. */
   public boolean runNextTask() {
@@ -59,6 +60,17 @@ public final class TestLoop implements EventLoop {
   @Override
   public void execute(Runnable task) {
     schedule(0, task);
+  }
+
+  @Override
+  public void executeAfterIo(Runnable task) {
+    ioPollCount++;
+    execute(task);
+  }
+
+  /** Returns how often a real loop would have had to poll for I/O and run its timers. */
+  public int getIoPollCount() {
+    return ioPollCount;
   }
 
   @Override
