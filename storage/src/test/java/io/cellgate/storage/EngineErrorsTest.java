@@ -155,6 +155,22 @@ final class EngineErrorsTest {
   }
 
   @Test
+  void failedFlushAndLaterWritesAreTranslated() throws IOException {
+    List<Write> writes = List.of(new Write(encode("a"), encode("1")));
+    assertThat(engine.tryWrite(writes, List.of())).isTrue();
+    // Creating a table through a dangling link gives ENOENT, which is translated as EIO is.
+    for (int fileNumber = 0; fileNumber < 1000; fileNumber++) {
+      Path table = generation.resolve("%06d.sst".formatted(fileNumber));
+      if (Files.notExists(table)) {
+        Files.createSymbolicLink(table, directory.resolve("missing/table"));
+      }
+    }
+    assertThatThrownBy(engine::flush).isInstanceOf(EngineCorruptedException.class);
+    assertThatThrownBy(() -> engine.tryWrite(writes, List.of()))
+        .isInstanceOf(EngineCorruptedException.class);
+  }
+
+  @Test
   void newEngineSyncsTheParentOfEachDirectoryThatItCreates() throws IOException {
     Path events = directory.resolve("events.jfr");
     try (Recording recording = new Recording()) {

@@ -37,4 +37,12 @@ class ChecksummedFileTest {
     Files.writeString(file.path(), text.replace("port", "qort"));
     assertThat(file.read()).isNull();
   }
+
+  @Test
+  void version2WithoutChecksumIsCorrupted() throws IOException {
+    ChecksummedFile<Address> file = new ChecksummedFile<>(directory.resolve("a"), Address.class);
+    file.writeIfChanged(new Address("db1", 9));
+    Files.writeString(file.path(), Files.readString(file.path()).replace("checksum", "checksul"));
+    assertThat(file.read()).isNull();
+  }
 }
