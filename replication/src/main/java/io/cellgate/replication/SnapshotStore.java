@@ -36,6 +36,11 @@ public interface SnapshotStore {
     /** Passes false to {@code onResult} if the disk is full. The caller must then abort. */
     void writeChunk(byte[] chunk, Consumer<Boolean> onResult);
 
+    /** Writes the buffered chunks after the last one. The result is as for {@link #writeChunk}. */
+    default void flushChunks(Consumer<Boolean> onResult) {
+      onResult.accept(true);
+    }
+
     /**
      * Replaces the state with the image, atomically and durably. The state machine pulls no entry
      * from this call until {@code onInstalled} has returned, then resumes after the image.

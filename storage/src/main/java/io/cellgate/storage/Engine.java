@@ -70,6 +70,12 @@ public interface Engine extends KeyValueReader, AutoCloseable {
     /** Adds {@code writes}, whose keys ascend across all calls. Runs off the event loop. */
     void add(List<Write> writes);
 
+    /**
+     * Writes what {@link #add} has buffered, so that {@link #persist} needs next to no disk space.
+     * After an error the import can still be aborted. Runs off the event loop.
+     */
+    default void flush() {}
+
     /** Durably makes this the state that a restart opens. Runs off the event loop. */
     void persist();
 

@@ -241,13 +241,18 @@ public final class RocksEngine implements Engine {
     }
 
     @Override
-    public synchronized void persist() {
+    public synchronized void flush() {
       if (aborted) {
         throw new IllegalStateException("The import of generation " + generation + " was aborted");
       }
       // Before the flush, which creates the next write buffer.
       getDatabase().setWriteBufferBytes(resources.getWriteBufferBytes());
       getDatabase().flush();
+    }
+
+    @Override
+    public synchronized void persist() {
+      flush();
       mayBeActive = true;
       try {
         directory.writeActiveGeneration(generation);

@@ -71,9 +71,9 @@ public final class StateTransfer implements SnapshotStore {
   }
 
   /** An error of the import says nothing about the state that the replica has. */
-  private static boolean tryAdd(Engine.Import replacement, byte[] chunk) {
+  private static boolean tryWrite(Runnable write) {
     try {
-      replacement.add(StateChunk.decodeWrites(chunk));
+      write.run();
       return true;
     } catch (UncheckedIOException | EngineCorruptedException e) {
       LOGGER.warn("Cannot write the state that the primary sent", e);
@@ -208,16 +208,26 @@ public final class StateTransfer implements SnapshotStore {
               initialFreeBytes = findFreeBytes();
               lackedSpace = initialFreeBytes < requiredBytes;
             }
-            return !lackedSpace && tryAdd(replacement, chunk);
+            return !lackedSpace && tryWrite(() -> replacement.add(StateChunk.decodeWrites(chunk)));
           },
-          written -> {
-            if (!written && !lackedSpace) {
-              requiredFreeBytes =
-                  (long) (Math.min(initialFreeBytes, writtenBytes) * FREE_SPACE_MARGIN);
-              retryNanoTime = loop.nanoTime() + FULL_DISK_RETRY_NANOS;
-            }
-            onResult.accept(written);
-          });
+          written -> finishWrite(written, onResult));
+    }
+
+    @Override
+    public void flushChunks(Consumer<Boolean> onResult) {
+      runStep(() -> tryWrite(replacement::flush), written -> finishWrite(written, onResult));
+    }
+
+    private void finishWrite(boolean written, Consumer<Boolean> onResult) {
+      if (!written && !lackedSpace) {
+        // The lower bound applies to a disk that was already full.
+        requiredFreeBytes =
+            Math.max(
+                (long) (Math.min(initialFreeBytes, writtenBytes) * FREE_SPACE_MARGIN),
+                Math.min(writtenBytes, CHUNK_BYTES));
+        retryNanoTime = loop.nanoTime() + FULL_DISK_RETRY_NANOS;
+      }
+      onResult.accept(written);
     }
 
     private long findFreeBytes() {

@@ -1,5 +1,12 @@
 package io.cellgate.node.state;
 
+import io.cellgate.transport.Connection;
+import io.cellgate.replication.peer.SnapshotReceiver;
+import io.cellgate.replication.EntryId;
+import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.codec.ByteReader;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -111,10 +118,11 @@ class StateTransferTest {
         .hasRootCauseMessage("Too many open files");
   }
 
-  @Test
-  void transferThatFilledTheDiskIsRepeatedOnlyWithMoreFreeSpace() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 500})
+  void transferThatFilledTheDiskIsRepeatedOnlyWithMoreFreeSpace(int initialFreeBytes) {
     byte[] chunk = createChunk();
-    AtomicLong freeBytes = new AtomicLong(chunk.length / 2);
+    AtomicLong freeBytes = new AtomicLong(initialFreeBytes);
     AtomicInteger writeCount = new AtomicInteger();
     Engine.Import files =
         createProxy(
@@ -144,6 +152,51 @@ class StateTransferTest {
 
     assertThat(results).containsExactly(false, false, false, true);
     assertThat(writeCount).hasValue(2);
+  }
+
+  @Test
+  void transferWhoseLastFlushFailsIsAborted() {
+    List<String> calls = new ArrayList<>();
+    Engine.Import files =
+        createProxy(
+            Engine.Import.class,
+            (_, method, _) -> {
+              calls.add(method.getName());
+              if (List.of("flush", "persist").contains(method.getName())) {
+                throw new UncheckedIOException(new IOException("No space left on device"));
+              }
+              return null;
+            });
+    Engine target =
+        createProxy(
+            Engine.class, (_, method, _) -> method.getName().equals("startImport") ? files : 500L);
+    ReplicaScope scope =
+        new ReplicaScope(new QueueLoop(), NodeBudgets.create(0, 0), Assertions::fail);
+    StateTransfer transfer = new StateTransfer(scope, target, state, () -> {});
+    SnapshotReceiver receiver =
+        new SnapshotReceiver(List.of("primary"), transfer, (_, _) -> true, _ -> calls.add("done"));
+    Connection connection =
+        createProxy(
+            Connection.class,
+            (_, method, _) -> method.getName().equals("getPeerId") ? "primary" : null);
+    ByteWriter offer = new ByteWriter().writeVarLong(1);
+    EntryId.NONE.writeTo(offer);
+    List<ByteWriter> messages =
+        List.of(
+            offer,
+            new ByteWriter().writeBytes(createChunk()),
+            new ByteWriter().writeBytes(new byte[0]));
+    for (int attempt = 0; attempt < 2; attempt++) {
+      Connection.Handler handler = receiver.accept(connection);
+      for (ByteWriter message : messages) {
+        handler.onMessage(new ByteReader(message.toByteArray()));
+        runTasks();
+      }
+    }
+
+    // The second attempt has no more free space than the first, so it writes nothing.
+    assertThat(calls).containsExactly("add", "flush", "abort", "abort");
+    assertThat(transfer.isInstalling()).isFalse();
   }
 
   private byte[] createChunk() {

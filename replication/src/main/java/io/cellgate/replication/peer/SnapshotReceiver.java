@@ -96,15 +96,21 @@ public final class SnapshotReceiver {
         releaseSink();
       } else if (!chunks.isEmpty()) {
         byte[] chunk = chunks.removeFirst();
+        sinkBusy = true;
         if (chunk.length > 0) {
-          sinkBusy = true;
           sink.writeChunk(chunk, this::finishWrite);
-        } else if (acceptsSnapshot.test(term, last)) {
-          sinkBusy = true;
-          sink.install(this::finishInstall);
         } else {
-          closeTransfer();
+          sink.flushChunks(this::finishFlush);
         }
+      }
+    }
+
+    private void finishFlush(boolean written) {
+      if (written && sink != null && acceptsSnapshot.test(term, last)) {
+        sink.install(this::finishInstall);
+      } else {
+        sinkBusy = false;
+        closeTransfer();
       }
     }
 
