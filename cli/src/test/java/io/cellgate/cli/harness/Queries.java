@@ -46,4 +46,14 @@ public final class Queries {
       return readRows(statement.executeQuery(sql), columnLabels);
     }
   }
+
+  /** Returns the error code of {@code sql}, or 0 if it succeeds. */
+  public static int executeForCode(Connection connection, String sql) {
+    try {
+      execute(connection, sql);
+      return 0;
+    } catch (SQLException e) {
+      return e.getErrorCode();
+    }
+  }
 }

@@ -1,5 +1,6 @@
 package io.cellgate.cli.operations;
 
+import static io.cellgate.cli.harness.Queries.executeForCode;
 import static io.cellgate.cli.harness.Queries.execute;
 import static io.cellgate.cli.harness.Queries.queryRows;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -8,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cellgate.cli.harness.TestCluster;
 import io.cellgate.cli.harness.Waiting;
 import java.sql.Connection;
-import java.sql.SQLException;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -28,7 +28,7 @@ class OpenDuplicateIT {
       execute(holder, "BEGIN");
       execute(holder, "SELECT id FROM t WHERE owner = 1 AND id = 1 FOR UPDATE");
       CompletableFuture<Integer> buildCode =
-          CompletableFuture.supplyAsync(() -> buildIndex(builder), Thread.ofPlatform()::start);
+          CompletableFuture.supplyAsync(() -> executeForCode(builder, "CREATE UNIQUE INDEX by_code ON t (owner, code)"), Thread.ofPlatform()::start);
       Waiting.waitUntil(
           "the index is write-only",
           () -> queryRows(writer, "SHOW INDEX FROM t").toString().contains("by_code"));
@@ -42,15 +42,6 @@ class OpenDuplicateIT {
       assertThat(buildCode).isNotDone();
       execute(writer, ending);
       assertThat(buildCode.get(120, SECONDS)).isEqualTo(expectedCode);
-    }
-  }
-
-  private static int buildIndex(Connection connection) {
-    try {
-      execute(connection, "CREATE UNIQUE INDEX by_code ON t (owner, code)");
-      return 0;
-    } catch (SQLException e) {
-      return e.getErrorCode();
     }
   }
 }

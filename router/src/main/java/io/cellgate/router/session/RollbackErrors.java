@@ -1,5 +1,8 @@
 package io.cellgate.router.session;
 
+import io.cellgate.sql.SqlError;
+import io.cellgate.core.error.ErrorCode;
+import java.util.List;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.ast.DdlStatement;
@@ -15,6 +18,20 @@ import org.jspecify.annotations.Nullable;
  * errors elsewhere, so no COMMIT succeeds until the client has shown that it knows.
  */
 final class RollbackErrors {
+  /**
+   * Besides class 40, the errors after which an application may run its transaction again. The
+   * others keep MySQL's code after an implicit commit, since tools act on it, as on 1050.
+   */
+  private static final List<ErrorCode> TRANSIENT_ERRORS =
+      List.of(
+          ClusterError.LOCK_WAIT_TIMEOUT,
+          ClusterError.LOCK_NOWAIT,
+          ClusterError.SCHEMA_CHANGED,
+          ClusterError.INTERRUPTED,
+          ClusterError.SNAPSHOT_UNAVAILABLE,
+          SqlError.INDEX_DAMAGED,
+          SqlError.STATEMENT_TIMEOUT);
+
   private final SessionState state;
 
   /** Whether the running statement has committed writes, and the client does not know yet. */
@@ -72,6 +89,9 @@ final class RollbackErrors {
     if (!error.isRollback() || keepsTransaction) {
       hasEarlierError |= unacknowledgedRollback == null;
       transaction.endAfterFailure(false);
+      if (isCommitted && TRANSIENT_ERRORS.stream().anyMatch(error::hasCode)) {
+        return createFailedAfterCommitError(error);
+      }
       return wasOpen && error.isRollback() ? error.withSqlState("HY000") : error;
     }
     if (transaction.isLost() && keepsLostTransaction(statement)) {
@@ -93,9 +113,7 @@ final class RollbackErrors {
       repeatLastRollback();
     }
     if (isCommitted) {
-      return ClusterError.FAILED_AFTER_COMMIT.toException(
-          "The open transaction was committed, and then this statement failed (%d: %s)"
-              .formatted(error.getCode(), error.getMessage()));
+      return createFailedAfterCommitError(error);
     }
     return isReadWrite ? convertToConflict(error) : error;
   }
@@ -176,6 +194,12 @@ final class RollbackErrors {
     return statement instanceof SessionStatement.RollbackToSavepoint
         || statement instanceof SessionStatement.ReleaseSavepoint
         || (statement instanceof SessionStatement.Savepoint && state.getSettings().isAutocommit);
+  }
+
+  private static DatabaseException createFailedAfterCommitError(DatabaseException cause) {
+    return ClusterError.FAILED_AFTER_COMMIT.toException(
+        "The open transaction was committed, and then this statement failed (%d: %s)"
+            .formatted(cause.getCode(), cause.getMessage()));
   }
 
   /** Returns {@code error} as 1213, the only one of its class at which Connector/J ends a batch. */

@@ -1,0 +1,38 @@
+package io.cellgate.router.session;
+
+import static io.cellgate.router.session.Sql.assertFails;
+import static io.cellgate.router.session.Sql.execute;
+import static io.cellgate.router.session.Sql.queryRow;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellgate.core.error.ClusterError;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** No error after an implicit commit may make an application run the transaction again. */
+class ImplicitCommitErrorTest extends SessionFixture {
+  private static final String CREATE_TABLE = "CREATE TABLE other (id INT PRIMARY KEY)";
+
+  @ParameterizedTest
+  @EnumSource(names = {"LOCK_WAIT_TIMEOUT", "SCHEMA_CHANGED", "INTERRUPTED", "NO_PRIMARY"})
+  void transientErrorReportsTheCommit(ClusterError error) throws SQLException {
+    execute(connection, "BEGIN", INCREMENT);
+    cluster.catalogFailure = error;
+    assertFails(connection, CREATE_TABLE, 9007);
+    assertFails(connection, CREATE_TABLE, error.getCode());
+    cluster.catalogFailure = null;
+    execute(connection, "ROLLBACK");
+    assertThat(queryRow(connection, TOTAL)).isEqualTo("61");
+  }
+
+  @Test
+  void permanentErrorAndUnknownOutcomeKeepTheirCodes() throws SQLException {
+    execute(connection, "BEGIN", INCREMENT);
+    assertFails(connection, "CREATE TABLE stock (id INT PRIMARY KEY)", 1050);
+    execute(connection, "BEGIN", INCREMENT);
+    cluster.catalogFailure = ClusterError.OUTCOME_UNKNOWN;
+    assertFails(connection, CREATE_TABLE, 9004);
+  }
+}
