@@ -1,7 +1,7 @@
 package io.cellgate.cli.operations;
 
-import static io.cellgate.cli.harness.Queries.executeForCode;
 import static io.cellgate.cli.harness.Queries.execute;
+import static io.cellgate.cli.harness.Queries.executeForCode;
 import static io.cellgate.cli.harness.Queries.queryRows;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -28,7 +28,9 @@ class OpenDuplicateIT {
       execute(holder, "BEGIN");
       execute(holder, "SELECT id FROM t WHERE owner = 1 AND id = 1 FOR UPDATE");
       CompletableFuture<Integer> buildCode =
-          CompletableFuture.supplyAsync(() -> executeForCode(builder, "CREATE UNIQUE INDEX by_code ON t (owner, code)"), Thread.ofPlatform()::start);
+          CompletableFuture.supplyAsync(
+              () -> executeForCode(builder, "CREATE UNIQUE INDEX by_code ON t (owner, code)"),
+              Thread.ofPlatform()::start);
       Waiting.waitUntil(
           "the index is write-only",
           () -> queryRows(writer, "SHOW INDEX FROM t").toString().contains("by_code"));

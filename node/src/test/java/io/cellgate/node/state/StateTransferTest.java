@@ -1,23 +1,20 @@
 package io.cellgate.node.state;
 
-import io.cellgate.transport.Connection;
-import io.cellgate.replication.peer.SnapshotReceiver;
-import io.cellgate.replication.EntryId;
-import io.cellgate.core.codec.ByteWriter;
-import io.cellgate.core.codec.ByteReader;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.node.service.MemoryBudget;
 import io.cellgate.node.service.NodeBudgets;
 import io.cellgate.node.service.ReplicaScope;
+import io.cellgate.replication.EntryId;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.replication.SnapshotStore;
+import io.cellgate.replication.peer.SnapshotReceiver;
 import io.cellgate.storage.Engine;
 import io.cellgate.storage.EngineCorruptedException;
 import io.cellgate.storage.Eviction;
@@ -26,6 +23,7 @@ import io.cellgate.storage.RowCache;
 import io.cellgate.storage.StateChunk;
 import io.cellgate.storage.VersionStore;
 import io.cellgate.storage.Write;
+import io.cellgate.transport.Connection;
 import io.cellgate.transport.protocol.TransactionId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -44,6 +42,8 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StateTransferTest {
   private static final byte[] KEY = {1};

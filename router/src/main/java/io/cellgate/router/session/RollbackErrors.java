@@ -1,15 +1,15 @@
 package io.cellgate.router.session;
 
-import io.cellgate.sql.SqlError;
-import io.cellgate.core.error.ErrorCode;
-import java.util.List;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.error.ErrorCode;
+import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.ast.SessionStatement;
 import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.expression.SessionValue;
 import io.cellgate.sql.metadata.MetadataQueries;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A driver can discard the error that reports a rollback. The remainder must not commit. */
 class DiscardedRollbackTest extends SessionFixture {
@@ -32,6 +33,19 @@ class DiscardedRollbackTest extends SessionFixture {
     execute(connection, INCREMENT);
     connection.commit();
     assertThat(queryRow(connection, TOTAL)).isEqualTo("61");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F59: with useLocalTransactionState, Connector/J sends no COMMIT after such an error",
+      withExceptions = AssertionError.class)
+  void commitFailsAfterErrorInClosedStreamWithLocalTransactionState() throws SQLException {
+    createOffers();
+    connection = server.connectWithOptions("mysql", "useLocalTransactionState=true");
+    connection.setAutoCommit(false);
+    execute(connection, INCREMENT);
+    readFirstOffer(ClusterError.NO_PRIMARY);
+    assertThatThrownBy(connection::commit).isInstanceOf(SQLException.class);
   }
 
   @Test

@@ -29,6 +29,7 @@ public final class SimulatedEngineFiles {
   private int openReaderCount;
   private boolean full;
   private boolean stalled;
+  private boolean hasSpareDescriptors = true;
 
   /** The operations that succeed before all report corruption, or -1 for healthy files. */
   private int intactOperationCount = -1;
@@ -47,6 +48,10 @@ public final class SimulatedEngineFiles {
 
   public void setFull(boolean full) {
     this.full = full;
+  }
+
+  public void setHasSpareDescriptors(boolean hasSpareDescriptors) {
+    this.hasSpareDescriptors = hasSpareDescriptors;
   }
 
   /** Makes every scan of the checkpoints that exist now find a bad checksum. */
@@ -168,6 +173,11 @@ public final class SimulatedEngineFiles {
     public Checkpoint createEmptyCheckpoint() {
       beginFileWrite();
       return openCheckpoint(new MemoryEngine());
+    }
+
+    @Override
+    public boolean hasSpareCheckpointDescriptors() {
+      return hasSpareDescriptors;
     }
 
     private Checkpoint openCheckpoint(MemoryEngine state) {

@@ -10,6 +10,7 @@ import io.cellgate.simulation.workload.ListProgram;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.RetentionOptions;
+import io.cellgate.transport.protocol.SnapshotKind;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -56,6 +57,18 @@ class RetainedSnapshotScenarioTest extends Scenario {
   }
 
   @Test
+  void onlyAnExportGetsACheckpointWithoutSpareDescriptors() {
+    long position = run("a", planWrite(X)).getPosition();
+    replica.getEngineFiles().setHasSpareDescriptors(false);
+    RetentionOptions terms =
+        new RetentionOptions(
+            SNAPSHOT_ID + 1, SnapshotKind.TRANSACTION, "", "test", SECONDS.toNanos(60), 1);
+
+    assertRefused(retainSnapshot(replica, position, terms), "no file descriptors left");
+    assertThat(retainSnapshot(replica, position)).isInstanceOf(Reply.Reached.class);
+  }
+
+  @Test
   void primaryServesNoExport() {
     HostedReplica primary = getReplica(0, 0);
     assertThat(retainSnapshot(primary, run("a", planWrite(X)).getPosition()))
@@ -77,12 +90,19 @@ class RetainedSnapshotScenarioTest extends Scenario {
   }
 
   private Reply retainSnapshot(HostedReplica replica, long position) {
+    return retainSnapshot(
+        replica,
+        position,
+        RetentionOptions.createForExport(
+            SNAPSHOT_ID, "test", MILLISECONDS.toNanos(LEASE_MILLIS), 1));
+  }
+
+  private Reply retainSnapshot(HostedReplica replica, long position, RetentionOptions terms) {
     return callDirectly(
         replica,
         new Request.RetainSnapshot(
             new Request.ReadOptions(position, Cluster.MAX_STALENESS_NANOS, SECONDS.toNanos(1)),
-            RetentionOptions.createForExport(
-                SNAPSHOT_ID, "test", MILLISECONDS.toNanos(LEASE_MILLIS), 1),
+            terms,
             true));
   }
 

@@ -1,17 +1,17 @@
 package io.cellgate.sql.catalog;
 
-import org.jspecify.annotations.Nullable;
-import io.cellgate.core.shard.Locking;
-import io.cellgate.core.shard.LockMode;
-import io.cellgate.core.error.DatabaseException;
-import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.shard.LockMode;
+import io.cellgate.core.shard.Locking;
 import io.cellgate.core.shard.ShardView;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.Keys;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Row;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a write that creates a duplicate fails the build of a unique index, instead of failing
