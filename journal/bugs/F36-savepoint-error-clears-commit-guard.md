@@ -12,7 +12,7 @@ The error of every session statement but `BEGIN` counted as proof that the appli
 ## Fix
 
 Only the error of `COMMIT`, `SET`, `LOCK TABLES`, `UNLOCK TABLES` or DDL counts. A failed `ROLLBACK TO SAVEPOINT` or `RELEASE SAVEPOINT` also leaves the lost
-transaction open, so that the next write fails under autocommit too. `SAVEPOINT` does not: a retry that begins with it would never succeed.
+transaction open, so that the next write fails under autocommit too. `SAVEPOINT` does so [only with autocommit on](X-session-savepoint-error-ends-lost-transaction.md): otherwise a retry that begins with it would never succeed.
 
 ## Cost
 

@@ -19,3 +19,6 @@ idle for 500 ms, so a busy one stays affected.
 
 A later write has the same bytes as the rest of a batch. A limit on the time or the number of refusals would let a slow or long batch commit in part.
 Closing the connection would turn a known rollback into an unknown outcome for every batch.
+
+A second attempt took a query for the end of a batch. But the driver accepts `SELECT ... FOR UPDATE` inside `executeBatch`, and a proxy recorded the same bytes for that batch as for three
+single statements. A batch whose sender pauses between them also has the same timing. So every rule that admits the later write also lets some batch commit in part.

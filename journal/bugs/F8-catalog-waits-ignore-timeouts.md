@@ -15,4 +15,4 @@ queries for `AUTO_INCREMENT` values now start their timer before their reads.
 
 ## Cost
 
-An abandoned request for ids can leave a gap. `PREPARE`, `USE` and `SHOW CUT` are not queries, and still end only at their own timeouts.
+An abandoned request for ids can leave a gap. `PREPARE`, `USE` and `SHOW CUT` are not queries, and [were fixed later](X-session-kill-query-ignored-by-commands.md).

@@ -23,3 +23,16 @@ MySQL's general log shows the same statements from `mysqldump` 8.4 and 9.7 with 
 I ran both programs against MySQL with `gtid_mode = ON` to see the last case. Loaded into a MySQL primary, such a dump silently bypasses its replicas, and it needs
 an administrator's rights. `--single-transaction` also sends `FLUSH TABLES WITH READ LOCK`, which cellgate would have to acknowledge without locking.
 That trades a printed error after an explicit option for missing rows in plain use.
+
+## Second attempt: no answer can work
+
+In the program's source, the server decides one bit before the options diverge: whether GTIDs are enabled. Without them, `ON` disconnects and returns `first_error`, which
+nothing clears, so an error that fails it fails `AUTO` too. With them, `ON` and `AUTO` take the same path, and write `SET @@SESSION.SQL_LOG_BIN= 0` before they ask for the GTIDs.
+
+A proxy before a cluster gave `mysqldump` 8.4.2 and 9.7.1 each kind of answer, with `--single-transaction`. The commands with `ON` were always a prefix of those with `AUTO`.
+
+| Answer | `ON` | `AUTO` |
+|---|---|---|
+| `OFF`, `NULL` or no row | Exits with 0, no table | Complete |
+| An error, or a closed connection | Exits with 2 | Exits with 2 |
+| `ON`, and no row for `gtid_executed` | Complete | Complete, and still turns the binary log off. MySQL refuses such a dump from the owner of a database with error 1227 |

@@ -1,17 +1,32 @@
 # W9: Results that differ from MySQL 8.4.2 are taken for its defects
 
-Verdict: breaks no promise. Test: `MySqlDefectIT`
+Verdict: open. Test: `OpenDifferenceIT.castOfTimeParameterAgrees`
+
+Known issue: `CAST(? AS TIME)`, `TIME(?)`, `HOUR(?)` and `SECOND(?)` read a string such as `10:11:12` as a time, where MySQL reads a date and gives 0; `JSON_VALID(?)` gives 0 and `ON DUPLICATE KEY UPDATE id = id` succeeds, where MySQL fails. Do not rely on MySQL's results in these forms.
 
 Found by a model that read the exclusions of the differential test. Nothing showed that cellgate's results were the right ones.
 
-`mysql-defects.txt` now pairs such statements with equivalent ones: a literal for a parameter, `OR` for `IN`, the same condition in the select list. The test requires that
-MySQL gives two different results for each pair, and that cellgate gives MySQL's result for the plainer statement. So cellgate could only agree with one of the two.
+`mysql-defects.txt` pairs such statements with equivalent ones. `MySqlDefectIT` requires that MySQL gives two different results for each pair, and that cellgate gives MySQL's result for the plainer
+statement. So cellgate could only agree with one of the two.
+
+A second model did not accept 9 of the first 21 pairs. Which ones was not recorded, so all were judged again: both sides must have the same operands and parameters, and be equal by the definition of SQL.
+
+| Pairs | Outcome |
+|---|---|
+| Three with parameters in aggregates or a row `IN`; `SHA2(GREATEST(..))`; a rounded `CAST`; `DISTINCT` | They compared a parameter or column with a literal, or had an empty result. Rewritten, and MySQL still gives two results |
+| Nine others | Kept. MySQL 9.6 gives cellgate's result for `d < -0.05` and `TIME IN (.., NULL)` |
+| `CAST(? AS TIME)`, `HOUR(?)`, `SECOND(?)`, `JSON_VALID(?)`, and two for `id = id` | No contradiction: a parameter is no literal, and `id` is not `k`. They are open, in `OpenDifferenceIT` |
+
+## Why those are neither copied nor refused
+
+The manual promises cellgate's results for them, and recommends `CAST(? AS TIME)`. MySQL 8.4.2 gives 00:00:00 for `10:11:12` and the right time for `10:13:12`; 9.6 gives `NULL` for the first.
+Copying that would make working programs store wrong times, and a refusal would fail them for the times that also are dates. An error would leave `JSON_VALID(?)` no way to return 0. Clients retry 1869, which would never end.
+
+## Other exclusions
 
 | Excluded form | Result |
 |---|---|
-| `SHA2(GREATEST(..))`, `FIELD` in the filter of a `LEFT JOIN`, `CAST(? AS TIME)`, `HOUR(?)`, `JSON_VALID(?)`, 24:00:00 against a rounded constant, `DISTINCT` of equal strings | In the test |
 | `NULLIF('12:30', time_column)`, which is 856845975552 in MySQL | Refused with 1235 |
 | `CHAR` digits assigned to an `ENUM` | Both servers agree. The exclusion dated from the comparison with MariaDB, and is deleted |
 | Grouped `SUM(?)`; `CONCAT_WS` and `COALESCE` of a date literal | Both agreed in the minimal statements that were tried, so the test has no pair. They stay excluded, and unproven for larger statements |
-
-The manual now lists these forms.
+| A tester's lead: quoted numbers of 16 digits in `IN` and `CASE` | MySQL rounds them there, but not in `=`. Three pairs. `BETWEEN` agreed |

@@ -158,7 +158,16 @@ final class CatalogChecks {
     if (cached.getPosition() >= state.getPosition()) {
       confirmAbsence.accept(cached);
     } else {
-      readFromReplicas(Callback.of(confirmAbsence, callback::onFailure));
+      // A pool discards the error of its USE, and would lend the connection with another database.
+      Consumer<DatabaseException> useCached =
+          error -> {
+            if (cached.hasDatabase(name)) {
+              callback.onSuccess(cached);
+            } else {
+              callback.onFailure(error);
+            }
+          };
+      readFromReplicas(Callback.of(confirmAbsence, useCached));
     }
   }
 

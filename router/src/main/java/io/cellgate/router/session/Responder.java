@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
+import io.cellgate.mysql.ProtocolError;
 import io.cellgate.mysql.ResponseWriter;
 import io.cellgate.mysql.ResultColumns;
 import io.cellgate.router.cluster.ClusterClient;
@@ -41,6 +42,9 @@ public final class Responder {
 
   /** Identifies the read that {@link #abandonRead} would end, else null. */
   private @Nullable Object awaitedRead;
+
+  /** Whether the connection has had its first OK packet, which is that of its login. */
+  private boolean isLoggedIn;
 
   private boolean hasScheduledStatement;
   private boolean hasBegunResultSet;
@@ -106,6 +110,7 @@ public final class Responder {
 
   void sendOk(long affectedRows, long lastInsertId, String info) {
     Runnable next = nextStatement;
+    isLoggedIn = true;
     clearStatement();
     state.transaction.rollbacks.reportSuccess();
     long warningCount = finishDiagnostics(affectedRows);
@@ -125,7 +130,10 @@ public final class Responder {
   }
 
   void sendError(DatabaseException cause) {
-    DatabaseException error = state.transaction.rollbacks.reportFailure(cause, runningStatement);
+    DatabaseException error =
+        isLoggedIn
+            ? state.transaction.rollbacks.reportFailure(cause, runningStatement)
+            : convertLoginError(cause);
     // A driver that closes a partly read result discards the error at its end.
     if (hasBegunResultSet || isStatementInterrupted) {
       state.transaction.rollbacks.repeatLastRollback();
@@ -146,6 +154,18 @@ public final class Responder {
     } else {
       finishResponse(() -> responses.writeError(error), null);
     }
+  }
+
+  /**
+   * Connector/J's failover throws a login's error from commit(), where the code of a rollback would
+   * make the application repeat a commit whose outcome is unknown.
+   */
+  private static DatabaseException convertLoginError(DatabaseException cause) {
+    return cause.isRollback()
+        ? ProtocolError.SERVER_SHUTDOWN.toException(
+            "This router cannot check the login now (%d: %s); connect again, or to another router"
+                .formatted(cause.getCode(), cause.getMessage()))
+        : cause;
   }
 
   private void finishResponse(Runnable writeLastPacket, @Nullable Runnable next) {

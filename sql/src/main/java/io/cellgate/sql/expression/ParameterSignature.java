@@ -295,6 +295,15 @@ public final class ParameterSignature {
       // MySQL returns the date too.
       throw SqlError.unsupported("NULLIF of a parameter with a date and a TIME column; add a CAST");
     }
+    if (mode == Mode.INHERITED
+        && usesDerivedTypes
+        && derived.getFamily().isStringOrBytes()
+        && (value instanceof Duration || value instanceof LocalDateTime)
+        && value.equals(truncateToSeconds(value))) {
+      // MySQL's text then has no fractional digits.
+      return new ParameterSlot(
+          index, value instanceof Duration ? SqlType.ofTime(0) : SqlType.ofDateTime(0));
+    }
     if (mode == Mode.INHERITED || mode == Mode.INHERITED_TEXT || !usesDerivedTypes) {
       return new ParameterSlot(index, getActualType(value));
     }
