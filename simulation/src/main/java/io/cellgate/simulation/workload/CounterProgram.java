@@ -10,7 +10,9 @@ import io.cellgate.core.shard.ShardProgram;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.ShardView;
 import io.cellgate.sql.program.ProgramDecoder;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,7 +45,10 @@ public final class CounterProgram implements ShardProgram {
     PUT_LARGE,
 
     /** Like {@link #GET_FOR_SHARE}, with {@link #LARGE_VALUE_BYTES} of padding in its output. */
-    GET_LARGE_FOR_SHARE;
+    GET_LARGE_FOR_SHARE,
+
+    /** A locking scan that matches no counter, and has a next page if their sum reaches the argument. */
+    SCAN_FIRST_PAGE;
 
     /** The sums ignore {@code counter}. */
     public ShardRequest createRequest(int shard, int counter) {
@@ -69,7 +74,7 @@ public final class CounterProgram implements ShardProgram {
     Action action = reader.readEnum(Action.values());
     int counter = reader.readInt();
     byte[] key = createKey(counter);
-    output.writeInt(
+    int result =
         switch (action) {
           case SUM -> sumCounters(view, null);
           case SUM_FOR_SHARE -> sumCounters(view, Locking.SHARED);
@@ -77,7 +82,8 @@ public final class CounterProgram implements ShardProgram {
           case SUM_SEMI_CONSISTENT ->
               sumCounters(
                   view, new Locking(LockMode.EXCLUSIVE, Locking.WaitPolicy.WAIT_IF_MATCHING));
-          case SCAN_WITHOUT_MATCH -> countScannedCounters(view);
+          case SCAN_WITHOUT_MATCH -> scanCounters(view).size();
+          case SCAN_FIRST_PAGE -> scanCounters(view).stream().mapToInt(Integer::intValue).sum();
           case GET_WITHOUT_MATCH -> countCountersBelow(view, counter);
           case GET_FOR_SHARE, GET_LARGE_FOR_SHARE ->
               lockCounter(
@@ -93,25 +99,26 @@ public final class CounterProgram implements ShardProgram {
             view.put(key, new ByteWriter().writeInt(value + 1).toByteArray());
             yield value;
           }
-        });
+        };
+    output.writeInt(result);
     if (action == Action.GET_LARGE_FOR_SHARE) {
       output.writeRaw(new byte[LARGE_VALUE_BYTES]);
     }
-    return null;
+    return action == Action.SCAN_FIRST_PAGE && result >= counter ? key : null;
   }
 
   private static byte[] createKey(int counter) {
     return new ByteWriter().writeByte(KEY_PREFIX).writeInt(counter).toByteArray();
   }
 
-  private static int countScannedCounters(ShardView view) {
-    int count = 0;
+  private static List<Integer> scanCounters(ShardView view) {
+    List<Integer> values = new ArrayList<>();
     try (Cursor cursor = view.getLockingReader().scan(ALL_COUNTERS, false, Locking.EXCLUSIVE)) {
       while (cursor.advance()) {
-        count++;
+        values.add(new ByteReader(cursor.getValue()).readInt());
       }
     }
-    return count;
+    return values;
   }
 
   private static int countCountersBelow(ShardView view, int endCounter) {

@@ -57,6 +57,17 @@ final class ScriptedTransaction {
         ScriptedTransaction::formatSum);
   }
 
+  /** Like {@link #startAutocommit}, for a locking statement that also reads a snapshot. */
+  ScriptedTransaction startAutocommitWithSnapshot(Action action, int counter, int shard) {
+    gateway
+        .process()
+        .execute(() -> {
+          transaction.beginStatement(Footprint.LOCK);
+          transaction.requireSnapshot();
+        });
+    return startAutocommit(action, counter, shard);
+  }
+
   private static String formatSum(List<Page> pages) {
     return String.valueOf(
         pages.stream().mapToInt(page -> new ByteReader(page.output()).readInt()).sum());
