@@ -1,11 +1,15 @@
 package io.cellgate.node.service;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.transport.protocol.TransactionId;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,9 +23,14 @@ public final class PrepareBudget {
   /** A PREPARE of at most this fraction of the limit is refused only at twice the limit. */
   private static final int SMALL_PREPARE_DIVISOR = 256;
 
+  /** A PREPARE this old waits for a shard without a quorum, for as long as that takes. */
+  private static final long OVERDUE_NANOS = SECONDS.toNanos(5);
+
   private final MemoryBudget preparedWrites;
+  private final SequencedSet<Reservation> recentReservations = new LinkedHashSet<>();
   private final Map<TransactionId, Long> bytesByTransaction = new HashMap<>();
   private long usedBytes;
+  private long overdueBytes;
 
   /** {@code preparedWrites} is the budget that the node has for the PREPAREs of all replicas. */
   PrepareBudget(MemoryBudget preparedWrites) {
@@ -29,7 +38,7 @@ public final class PrepareBudget {
   }
 
   /** Returns why a PREPARE of {@code id} that takes {@code byteCount} does not fit, or null. */
-  public @Nullable DatabaseException findRefusal(TransactionId id, long byteCount) {
+  public @Nullable DatabaseException findRefusal(TransactionId id, long byteCount, long nanoTime) {
     long limitBytes =
         preparedWrites.getCapacityBytes()
             / Math.clamp(preparedWrites.getAccountCount(), 1, REPLICAS_PER_PRIMARY);
@@ -39,7 +48,13 @@ public final class PrepareBudget {
               .formatted(limitBytes));
     }
     boolean isSmall = byteCount <= limitBytes / SMALL_PREPARE_DIVISOR;
-    return usedBytes + byteCount > limitBytes * (isSmall ? 2 : 1)
+    while (!recentReservations.isEmpty()
+        && nanoTime - recentReservations.getFirst().startNanoTime >= OVERDUE_NANOS) {
+      overdueBytes += recentReservations.removeFirst().byteCount;
+    }
+    // Overdue PREPAREs count only beyond one limit, so that they leave room for healthy shards.
+    long countedBytes = usedBytes - Math.min(overdueBytes, limitBytes);
+    return countedBytes + byteCount > limitBytes * (isSmall ? 2 : 1)
         ? ClusterError.OVERLOADED.toException(
             "Rolled back: the cross-shard commits in progress on one node exceed %d bytes"
                 .formatted(limitBytes))
@@ -47,14 +62,36 @@ public final class PrepareBudget {
   }
 
   /** Counts a PREPARE of {@code id} until the result is cancelled, which must happen once. */
-  public Cancellable reserve(TransactionId id, long byteCount) {
+  public Cancellable reserve(TransactionId id, long byteCount, long nanoTime) {
+    Reservation reservation = new Reservation(id, byteCount, nanoTime);
+    recentReservations.add(reservation);
     addBytes(id, byteCount);
-    return () -> addBytes(id, -byteCount);
+    return reservation;
   }
 
   private void addBytes(TransactionId id, long byteCount) {
     usedBytes += byteCount;
     bytesByTransaction.merge(id, byteCount, Long::sum);
     bytesByTransaction.remove(id, 0L);
+  }
+
+  private final class Reservation implements Cancellable {
+    final TransactionId id;
+    final long byteCount;
+    final long startNanoTime;
+
+    Reservation(TransactionId id, long byteCount, long startNanoTime) {
+      this.id = id;
+      this.byteCount = byteCount;
+      this.startNanoTime = startNanoTime;
+    }
+
+    @Override
+    public void cancel() {
+      addBytes(id, -byteCount);
+      if (!recentReservations.remove(this)) {
+        overdueBytes -= byteCount;
+      }
+    }
   }
 }
