@@ -1,6 +1,7 @@
 package io.cellgate.storage;
 
 import io.cellgate.core.shard.KeyRange;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -22,6 +23,26 @@ public record SortedWrites(List<Write> writes) {
     List<Write> selected =
         writes.subList(startIndex, Math.max(startIndex, findCeilingIndex(range.end())));
     return descending ? selected.reversed() : selected;
+  }
+
+  /** Returns these writes with {@code newer} laid over them. Only the shorter list is compared. */
+  SortedWrites merge(SortedWrites newer) {
+    boolean isNewerShorter = newer.writes.size() <= writes.size();
+    SortedWrites longer = isNewerShorter ? this : newer;
+    List<Write> shorter = isNewerShorter ? newer.writes : writes;
+    if (shorter.isEmpty()) {
+      return longer;
+    }
+    List<Write> merged = new ArrayList<>(writes.size() + newer.writes.size());
+    int copiedCount = 0;
+    for (Write write : shorter) {
+      int index = longer.searchKey(write.key());
+      merged.addAll(longer.writes.subList(copiedCount, index < 0 ? ~index : index));
+      merged.add(index < 0 || isNewerShorter ? write : longer.writes.get(index));
+      copiedCount = index < 0 ? ~index : index + 1;
+    }
+    merged.addAll(longer.writes.subList(copiedCount, longer.writes.size()));
+    return new SortedWrites(merged);
   }
 
   private int findCeilingIndex(byte[] key) {

@@ -247,26 +247,34 @@ public final class VersionStore {
    * belong to it, so this visits each change and not each key.
    */
   public SnapshotView retainEvicted(long position) {
-    NavigableMap<byte[], Write> overlay = new TreeMap<>(KeyRange.KEY_ORDER);
+    SortedWrites overlay = new SortedWrites(List.of());
+    NavigableMap<byte[], Write> smallWrites = new TreeMap<>(KeyRange.KEY_ORDER);
     Map<Long, Long> sharedBytesByIndex = new HashMap<>();
     long ownBytes = 0;
     for (Change change : changes) {
-      // The versions of an entry are those of one transaction.
+      // The versions of an entry are those of one transaction, in key order.
       List<Version> versions = change.versions();
-      if (!versions.isEmpty() && versions.getFirst().commitPosition() <= position) {
-        versions.forEach(version -> overlay.put(version.write().key(), version.write()));
-        long entryBytes = change.getMemoryBytes();
-        if (entryBytes < MIN_SHARED_ENTRY_BYTES) {
-          ownBytes += entryBytes;
-        } else {
-          ownBytes += (long) versions.size() * REFERENCE_BYTES;
-          sharedBytesByIndex.put(change.index(), entryBytes);
-        }
+      if (versions.isEmpty() || versions.getFirst().commitPosition() > position) {
+        continue;
+      }
+      long entryBytes = change.getMemoryBytes();
+      if (entryBytes < MIN_SHARED_ENTRY_BYTES) {
+        versions.forEach(version -> smallWrites.put(version.write().key(), version.write()));
+        ownBytes += entryBytes;
+      } else {
+        // Every slow scan's cut can have this entry, and all are retained in one task.
+        overlay =
+            overlay
+                .merge(new SortedWrites(List.copyOf(smallWrites.values())))
+                .merge(new SortedWrites(versions.stream().map(Version::write).toList()));
+        smallWrites.clear();
+        ownBytes += (long) versions.size() * REFERENCE_BYTES;
+        sharedBytesByIndex.put(change.index(), entryBytes);
       }
     }
     return new SnapshotView(
         engine.createSnapshot(),
-        new SortedWrites(List.copyOf(overlay.values())),
+        overlay.merge(new SortedWrites(List.copyOf(smallWrites.values()))),
         ownBytes,
         sharedBytesByIndex);
   }

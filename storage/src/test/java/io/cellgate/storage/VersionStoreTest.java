@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
@@ -113,6 +114,34 @@ class VersionStoreTest {
     assertThat(store.retainEvicted(9).getOverlay()).isEmpty();
     assertThat(measureCpuNanos(100, () -> store.retainEvicted(10)))
         .isLessThan(measureCpuNanos(100, () -> store.retain(10)) / 4);
+  }
+
+  @Test
+  void evictedCutMergesLargeAndSmallResolvesWithoutSortingThem() {
+    VersionStore store = new VersionStore(new MemoryEngine(), 0, 0, new RowCache(1 << 10));
+    int[] keySteps = {30_001, 2, 20_000, 3, 50_003, 701};
+    for (int index = 1; index <= keySteps.length; index++) {
+      List<Version> versions = new ArrayList<>();
+      for (int key = 0; key < 200_000; key += keySteps[index - 1]) {
+        Write write = new Write(new ByteWriter().writeInt(key).toByteArray(), toBytes(index));
+        versions.add(new Version(write, index, index));
+      }
+      store.add(new VersionStore.Change(1, index, 10 + index, versions, List.of(), List.of()));
+    }
+
+    for (int position = 1; position <= keySteps.length; position++) {
+      assertThat(store.retainEvicted(position).getOverlay().equals(store.retain(position).getOverlay()))
+          .as("the overlays at %d are equal", position)
+          .isTrue();
+    }
+    List<Write> writes = store.retainEvicted(3).getOverlay();
+    Runnable sortWrites =
+        () -> {
+          Map<byte[], Write> sorted = new TreeMap<>(KeyRange.KEY_ORDER);
+          writes.forEach(write -> sorted.put(write.key(), write));
+        };
+    assertThat(measureCpuNanos(100, () -> store.retainEvicted(3)))
+        .isLessThan(measureCpuNanos(100, sortWrites) / 2);
   }
 
   private static long measureCpuNanos(int count, Runnable action) {
