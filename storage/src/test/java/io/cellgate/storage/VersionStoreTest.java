@@ -11,7 +11,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
@@ -130,7 +129,11 @@ class VersionStoreTest {
     }
 
     for (int position = 1; position <= keySteps.length; position++) {
-      assertThat(store.retainEvicted(position).getOverlay().equals(store.retain(position).getOverlay()))
+      assertThat(
+              store
+                  .retainEvicted(position)
+                  .getOverlay()
+                  .equals(store.retain(position).getOverlay()))
           .as("the overlays at %d are equal", position)
           .isTrue();
     }

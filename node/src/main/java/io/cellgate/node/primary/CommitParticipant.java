@@ -126,7 +126,9 @@ final class CommitParticipant {
     Cancellable reservation =
         context
             .loop()
-            .holdReservation(prepareBudget.reserve(prepare.id(), prepare.getMemoryBytes(), context.loop().nanoTime()));
+            .holdReservation(
+                prepareBudget.reserve(
+                    prepare.id(), prepare.getMemoryBytes(), context.loop().nanoTime()));
     unresolved.put(prepare.id(), new Unresolved(owner, writes, position, reservation));
   }
 
@@ -192,7 +194,8 @@ final class CommitParticipant {
       singleShardCommits.increment();
     } else {
       Command.Prepare prepare = transaction.createPrepare(id, writeSet, participants, locks);
-      DatabaseException refusal = prepareBudget.findRefusal(id, prepare.getMemoryBytes(), context.loop().nanoTime());
+      DatabaseException refusal =
+          prepareBudget.findRefusal(id, prepare.getMemoryBytes(), context.loop().nanoTime());
       if (refusal != null) {
         locks.releaseAll(transaction.owner);
         call.reply(new Reply.Failed(refusal));

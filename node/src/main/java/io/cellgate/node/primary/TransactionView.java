@@ -13,6 +13,7 @@ import io.cellgate.node.service.ProgramRunner;
 import io.cellgate.node.state.ForwardingCursor;
 import io.cellgate.node.state.Suspension;
 import io.cellgate.replication.RecoveryEpoch;
+import io.cellgate.replication.consensus.RateLimiter;
 import io.cellgate.storage.Version;
 import io.cellgate.storage.VersionChain;
 import io.cellgate.storage.VersionStore;
@@ -189,11 +190,25 @@ final class TransactionView implements ShardView {
 
   private void addWrite(Write write) {
     writes.add(write);
-    boolean isBulk = writes.getTransactionBytes() > WriteAdmission.BULK_BYTES;
-    if (term.getAdmission(isBulk).isBlocked(transaction.owner.id)) {
+    long transactionBytes = writes.getTransactionBytes();
+    boolean isBulk = transactionBytes > WriteAdmission.BULK_BYTES;
+    if (term.getAdmission(isBulk).isBlocked(transaction.owner.id)
+        && !tryOvertakeBulkWrites(write, transactionBytes)) {
       throw new Suspension.OnMemory(isBulk);
     }
     current.lockKey(new LockRequest(write.key(), LockMode.EXCLUSIVE, write.value() != null));
+  }
+
+  /** A medium transaction counts as small, at a rate that cannot starve large ones. */
+  private boolean tryOvertakeBulkWrites(Write write, long transactionBytes) {
+    RateLimiter rate = context.loop().getBudgets().mediumWriteRate();
+    if (transactionBytes > WriteAdmission.MAX_MEDIUM_BYTES
+        || term.getAdmission(/* isBulk= */ false).isBlocked(transaction.owner.id)
+        || !rate.hasCapacity(context.loop().nanoTime())) {
+      return false;
+    }
+    rate.consume(write.getMemoryBytes());
+    return true;
   }
 
   private byte @Nullable [] readAtSnapshot(byte[] key, long uncertaintyLimit) {

@@ -18,6 +18,9 @@ final class WriteAdmission {
   /** A transaction larger than this waits for memory before small ones do. */
   static final long BULK_BYTES = 32 << 10;
 
+  /** Up to this size, a limited rate of bulk writes is admitted like small ones. */
+  static final long MAX_MEDIUM_BYTES = 256 << 10;
+
   /** Bulk writes wait above this, since the shard's freshness and other writes queue behind it. */
   private static final long MAX_UNAPPLIED_BYTES = 24 << 20;
 

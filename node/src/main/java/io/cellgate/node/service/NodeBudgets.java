@@ -20,6 +20,7 @@ import io.cellgate.replication.consensus.RateLimiter;
  *     that it never waits for one
  * @param stateImports replicas that receive their shard's whole state
  * @param wideProbeSteps deadlock probes that pass from one waiter to many holders
+ * @param mediumWriteRate the writes of medium transactions that overtake waiting bulk writes
  * @param stateSendRate the bytes of the states that this node sends
  */
 public record NodeBudgets(
@@ -39,6 +40,7 @@ public record NodeBudgets(
     ConcurrencyLimit snapshotCopies,
     ConcurrencyLimit stateImports,
     ConcurrencyLimit wideProbeSteps,
+    RateLimiter mediumWriteRate,
     RateLimiter stateSendRate) {
   private static final long MAX_UNFLUSHED_LOG_BYTES = 256 << 20;
   private static final long MIN_SMALL_OBJECT_BYTES = 1 << 20;
@@ -48,6 +50,9 @@ public record NodeBudgets(
   private static final int MAX_SNAPSHOT_COPIES = 8;
   private static final int MAX_STATE_IMPORTS = 8;
   private static final long STATE_SEND_BYTES_PER_SECOND = 64 << 20;
+
+  /** Over the 7 s of history, that rate takes about a tenth of its budget. */
+  private static final int MEDIUM_WRITE_FILL_SECONDS = 64;
 
   /** Returns budgets whose memory is in proportion to {@code memoryBytes}. */
   public static NodeBudgets create(long memoryBytes, long nanoTime) {
@@ -69,6 +74,7 @@ public record NodeBudgets(
         new ConcurrencyLimit(MAX_SNAPSHOT_COPIES),
         new ConcurrencyLimit(MAX_STATE_IMPORTS),
         new ConcurrencyLimit(1),
+        new RateLimiter(memoryBytes / MEDIUM_WRITE_FILL_SECONDS, nanoTime),
         new RateLimiter(STATE_SEND_BYTES_PER_SECOND, nanoTime));
   }
 }

@@ -47,8 +47,14 @@ public final class CounterProgram implements ShardProgram {
     /** Like {@link #GET_FOR_SHARE}, with {@link #LARGE_VALUE_BYTES} of padding in its output. */
     GET_LARGE_FOR_SHARE,
 
-    /** A locking scan that matches no counter, and has a next page if their sum reaches the argument. */
-    SCAN_FIRST_PAGE;
+    /**
+     * A locking scan that matches no counter, and has a next page if their sum reaches the
+     * argument.
+     */
+    SCAN_FIRST_PAGE,
+
+    /** Like {@link #PUT_LARGE}, with a fifth of its size. */
+    PUT_MEDIUM;
 
     /** The sums ignore {@code counter}. */
     public ShardRequest createRequest(int shard, int counter) {
@@ -88,10 +94,10 @@ public final class CounterProgram implements ShardProgram {
           case GET_FOR_SHARE, GET_LARGE_FOR_SHARE ->
               lockCounter(
                   view, key, view.getLockingReader().get(key, Locking.SHARED), Locking.SHARED);
-          case PUT_LARGE -> {
+          case PUT_LARGE, PUT_MEDIUM -> {
             view.put(
                 new ByteWriter().writeByte(KEY_PREFIX + 1).writeRaw(key).toByteArray(),
-                new byte[LARGE_VALUE_BYTES]);
+                new byte[LARGE_VALUE_BYTES / (action == Action.PUT_LARGE ? 1 : 5)]);
             yield 0;
           }
           case INCREMENT -> {

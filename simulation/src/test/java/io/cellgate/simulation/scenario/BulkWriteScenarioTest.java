@@ -3,6 +3,7 @@ package io.cellgate.simulation.scenario;
 import static io.cellgate.core.shard.IsolationLevel.READ_COMMITTED;
 import static io.cellgate.simulation.workload.CounterProgram.Action.INCREMENT;
 import static io.cellgate.simulation.workload.CounterProgram.Action.PUT_LARGE;
+import static io.cellgate.simulation.workload.CounterProgram.Action.PUT_MEDIUM;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.node.NodeLimits;
@@ -77,6 +78,21 @@ final class BulkWriteScenarioTest extends Scenario {
     assertThat(holder.commit()).isEqualTo(ScriptedTransaction.COMMITTED);
     assertThat(older.await()).isEqualTo("0");
     older.close();
+  }
+
+  @Test
+  void mediumWritesOvertakeBulkWritesAtALimitedRate() {
+    startBacklog();
+    List<ScriptedTransaction> writers = new ArrayList<>();
+    for (int index = 0; index < 20; index++) {
+      writers.add(begin().start(PUT_MEDIUM, 100 + index, 0));
+    }
+    runForMillis(5);
+
+    assertThat(getHistoryBytes()).isLessThan(BACKLOG_BYTES);
+    assertThat(writers).filteredOn(ScriptedTransaction::isFinished).hasSizeBetween(1, 10);
+    assertThat(writers).allMatch(writer -> writer.await().equals("0"));
+    writers.forEach(ScriptedTransaction::close);
   }
 
   private ScriptedTransaction startBacklog() {

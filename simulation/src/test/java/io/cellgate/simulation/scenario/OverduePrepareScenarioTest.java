@@ -13,8 +13,8 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
- * Shard 2 loses its quorum under open transactions, whose PREPAREs on shard 0 then stay in doubt.
- * A node may prepare 5 MiB, and each transaction writes 4 MiB on shard 0.
+ * Shard 2 loses its quorum under open transactions, whose PREPAREs on shard 0 then stay in doubt. A
+ * node may prepare 5 MiB, and each transaction writes 4 MiB on shard 0.
  */
 @OneReplicaPerNode
 final class OverduePrepareScenarioTest extends Scenario {

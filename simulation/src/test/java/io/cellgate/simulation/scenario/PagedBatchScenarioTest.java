@@ -95,7 +95,8 @@ final class PagedBatchScenarioTest extends Scenario {
 
   private ScriptedTransaction beginTransaction(String site, IsolationLevel level) {
     transactions.add(
-        new ScriptedTransaction(simulation, getRouter(site).findGateway(), level, SECONDS.toNanos(20)));
+        new ScriptedTransaction(
+            simulation, getRouter(site).findGateway(), level, SECONDS.toNanos(20)));
     return transactions.getLast();
   }
 }
