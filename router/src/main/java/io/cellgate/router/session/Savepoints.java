@@ -2,8 +2,10 @@ package io.cellgate.router.session;
 
 import io.cellgate.mysql.MemoryBudget;
 import io.cellgate.sql.SqlError;
+import io.cellgate.sql.type.Collation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** The named savepoints of one transaction, oldest first, charged to the router's memory budget. */
 final class Savepoints {
@@ -79,6 +81,15 @@ final class Savepoints {
     removed.clear();
   }
 
+  /** MySQL compares names by utf8mb3_general_ci, without padding. */
+  private static boolean isSameName(String left, String right) {
+    return left.length() == right.length()
+        && IntStream.range(0, left.length())
+            .allMatch(index ->
+                Collation.UTF8MB3_GENERAL_CI.areCharactersEqual(
+                    left.codePointAt(index), right.codePointAt(index)));
+  }
+
   private int findIndex(String name) {
     int index = searchIndex(name);
     if (index < 0) {
@@ -90,7 +101,7 @@ final class Savepoints {
   /** Returns -1 if there is no savepoint {@code name}. */
   private int searchIndex(String name) {
     for (int index = 0; index < entries.size(); index++) {
-      if (entries.get(index).name().equalsIgnoreCase(name)) {
+      if (isSameName(entries.get(index).name(), name)) {
         return index;
       }
     }
