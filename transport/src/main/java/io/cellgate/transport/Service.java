@@ -11,7 +11,9 @@ public enum Service {
   /** Replica reports, from nodes to trackers and from trackers to routers. */
   TRACKING,
   /** Status, fault injection and operator commands. */
-  ADMIN;
+  ADMIN,
+  /** KILL statements, from the router that received one to the router of its connection. */
+  KILL;
 
   /** Returns whether connections go to one replica, rather than to the process that hosts it. */
   public boolean isServedByReplicas() {

@@ -1,5 +1,6 @@
 package io.cellgate.router.session;
 
+import io.cellgate.transport.netty.PeerLiveness;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.position.PositionToken;
@@ -57,7 +58,7 @@ final class LoopState {
 
   /** Closes the sessions that hold locks or a snapshot for a lost host, now and periodically. */
   void checkClients() {
-    sessions.values().stream().filter(Session::isAbandoned).toList().forEach(Session::disconnect);
+    sessions.values().stream().filter(session -> session.isAbandoned(PeerLiveness.TIMEOUT)).toList().forEach(Session::disconnect);
     loop.schedule(CLIENT_CHECK_INTERVAL_NANOS, this::checkClients);
   }
 

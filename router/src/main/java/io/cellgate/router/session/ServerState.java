@@ -32,6 +32,8 @@ final class ServerState {
   final StatementCache statements = new StatementCache();
   final SessionSettings defaultSettings;
   final SharedBudget memoryBudget;
+  final ConnectionIds connectionIds;
+  final KillService kills;
   final Semaphore connectionPermits;
 
   /** Of the connections, those of accounts without rights. */
@@ -43,7 +45,7 @@ final class ServerState {
   private final Account rootAccount;
   private final long startNanos;
 
-  ServerState(SqlServerOptions options, List<SqlLoop> sqlLoops, Counters processCounters) {
+  ServerState(SqlServerOptions options, List<SqlLoop> sqlLoops, RouterLinks links, Counters processCounters) {
     this.options = options;
     rootAccount = new Account(Account.ROOT_USER, 0, options.rootPassword(), AccessLevel.ADMIN);
     loops =
@@ -63,6 +65,8 @@ final class ServerState {
     longSnapshotPermits = new SharedBudget("long snapshots", limits.maxLongSnapshots());
     Path readLogFile = options.readLog();
     readLog = readLogFile == null ? null : new ReadLog(readLogFile, counters.droppedReadLogRecords);
+    connectionIds = new ConnectionIds(links.routerIds(), options.routerId());
+    kills = new KillService(this, links);
     startNanos = loops.getFirst().loop.nanoTime();
   }
 

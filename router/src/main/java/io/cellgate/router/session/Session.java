@@ -261,12 +261,12 @@ final class Session implements CommandHandler {
   }
 
   /** Returns whether the session holds a transaction or statement for a host that is gone. */
-  boolean isAbandoned() {
+  boolean isAbandoned(Duration stallTimeout) {
     // Locks block others, so their holder's host is not given the time to answer a late probe.
     return (transaction.isOpen() || dispatcher.isRunningWithoutCommit())
         && (PeerLiveness.isUnresponsive(connection.getChannel())
             || (transaction.readsPrimaries()
-                && PeerLiveness.isStalled(connection.getChannel(), PeerLiveness.TIMEOUT)));
+                && PeerLiveness.isStalled(connection.getChannel(), stallTimeout)));
   }
 
   /** A router that is cut off keeps administrators, and snapshots that local replicas may hold. */

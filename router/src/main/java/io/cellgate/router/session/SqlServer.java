@@ -42,14 +42,10 @@ public final class SqlServer implements AutoCloseable {
   private final CatalogRefresher catalogRefresher;
   private final Map<io.netty.channel.EventLoop, LoopState> loopsByChannelLoop = new HashMap<>();
 
-  /** Starts at random, so that a KILL that reaches another router is unlikely to match there. */
-  private final AtomicInteger lastConnectionId =
-      new AtomicInteger(ThreadLocalRandom.current().nextInt(1 << 30));
-
   private @Nullable Channel listener;
 
-  public SqlServer(SqlServerOptions options, List<SqlLoop> loops, Counters counters) {
-    server = new ServerState(options, loops, counters);
+  public SqlServer(SqlServerOptions options, List<SqlLoop> loops, RouterLinks links, Counters counters) {
+    server = new ServerState(options, loops, links, counters);
     catalogRefresher =
         new CatalogRefresher(loops.getFirst().loop(), loops.getFirst().cluster(), server.catalogs);
     SessionLimits limits = options.limits();
@@ -101,6 +97,7 @@ public final class SqlServer implements AutoCloseable {
             .channel();
     listener = channel;
     catalogRefresher.start();
+    server.kills.startListening();
     server.loops.forEach(loop -> loop.loop.execute(loop::checkClients));
     server.loops.forEach(loop -> loop.loop.execute(loop::closeSessionsIfCutOff));
     server.loops.getFirst().loop.execute(this::countDescriptors);
@@ -138,7 +135,8 @@ public final class SqlServer implements AutoCloseable {
 
   private void acceptClient(Channel channel) {
     LoopState loop = requireNonNull(loopsByChannelLoop.get(channel.eventLoop()));
-    int id = lastConnectionId.updateAndGet(lastId -> lastId % Integer.MAX_VALUE + 1);
+    int id = server.connectionIds.allocateId();
+    var _ = channel.closeFuture().addListener(_ -> server.connectionIds.releaseId(id));
     MysqlConnection connection = new MysqlConnection(channel, id, settings, loop.responseBatch);
     String problem = acquireConnectionPermits();
     if (problem == null) {

@@ -1,5 +1,6 @@
 package io.cellgate.router.session;
 
+import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.router.cluster.ClusterClient;
@@ -21,7 +22,6 @@ import io.cellgate.sql.type.ValueBudget;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Runs each kind of statement for one connection. */
@@ -147,24 +147,25 @@ final class StatementDispatcher {
   }
 
   void killConnection(long id, boolean isQueryOnly) {
-    Predicate<Principal> isPermitted = getConnectionFilter();
-    Function<LoopState, List<Boolean>> killOnLoop =
-        loop -> {
-          Session target = id == (int) id ? loop.sessions.get((int) id) : null;
-          return target == null ? List.of() : List.of(target.kill(isPermitted, isQueryOnly));
-        };
-    Consumer<List<Boolean>> respond =
-        results -> {
-          if (results.isEmpty()) {
-            throw SqlError.UNKNOWN_CONNECTION.toException(
-                "Unknown thread id: " + id + "; KILL reaches only this router's connections");
+    Consumer<KillRequest.Result> respond =
+        result -> {
+          switch (result) {
+            case KILLED -> responder.sendOk();
+            case UNKNOWN_CONNECTION ->
+                throw SqlError.UNKNOWN_CONNECTION.toException("Unknown thread id: " + id);
+            case NOT_OWNER ->
+                throw SqlError.NOT_CONNECTION_OWNER.toException("You are not owner of thread " + id);
+            // Connector/J throws this error in place of the success of the statement that it timed.
+            case UNREACHABLE ->
+                throw ClusterError.OUTCOME_UNKNOWN.toException(
+                    "Router %s did not answer the KILL of thread %d, whose statement may still commit"
+                        .formatted(state.server.connectionIds.findRouterId(id), id));
           }
-          if (!results.getFirst()) {
-            throw SqlError.NOT_CONNECTION_OWNER.toException("You are not owner of thread " + id);
-          }
-          responder.sendOk();
         };
-    state.server.visitLoops(killOnLoop, state.loop, responder.continueWith(respond));
+    state.server.kills.killConnection(
+        new KillRequest(id, isQueryOnly, getConnectionRights()),
+        state.loop,
+        responder.continueWith(respond));
   }
 
   private void executeSessionStatement(SessionStatement statement, @Nullable Object[] parameters) {
@@ -338,11 +339,11 @@ final class StatementDispatcher {
   }
 
   private void showProcessList(boolean isFull, @Nullable Object[] parameters) {
-    Predicate<Principal> isVisible = getConnectionFilter();
+    ConnectionRights rights = getConnectionRights();
     Function<LoopState, List<ConnectionStatus>> listOnLoop =
         loop ->
             loop.sessions.values().stream()
-                .filter(session -> isVisible.test(session.getPrincipal()))
+                .filter(session -> rights.coversOwner(session.getPrincipal()))
                 .map(Session::getStatus)
                 .toList();
     state.server.visitLoops(
@@ -376,9 +377,8 @@ final class StatementDispatcher {
     }
   }
 
-  /** Returns a test for the connections that this one may see and kill. */
-  private Predicate<Principal> getConnectionFilter() {
-    return state.hasAccess(AccessLevel.ADMIN) ? _ -> true : state.getPrincipal()::equals;
+  private ConnectionRights getConnectionRights() {
+    return new ConnectionRights(state.getPrincipal(), state.hasAccess(AccessLevel.ADMIN));
   }
 
   private void commitAndRun(Runnable next) {

@@ -1,5 +1,8 @@
 package io.cellgate.router.session;
 
+import io.cellgate.transport.netty.NettyNetwork;
+import io.cellgate.transport.netty.InjectedLinks;
+import io.cellgate.transport.netty.Credentials;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -50,7 +53,12 @@ final class TestServer implements AutoCloseable {
     SqlServerOptions options =
         new SqlServerOptions(
             CLUSTER_ID, "router", PasswordHash.compute(PASSWORD), null, false, limits, readLog);
-    SqlServer router = new SqlServer(options, List.of(new SqlLoop(loop, cluster)), counters);
+    Credentials credentials =
+        new Credentials(
+            CLUSTER_ID, "router", Map.of(), new byte[32], null, InjectedLinks.createDisabled());
+    RouterLinks links =
+        new RouterLinks(loop, new NettyNetwork(loop, credentials), List.of("router"));
+    SqlServer router = new SqlServer(options, List.of(new SqlLoop(loop, cluster)), links, counters);
     routers.add(router);
     return router
         .listen(

@@ -1,5 +1,6 @@
 package io.cellgate.server.process;
 
+import io.cellgate.router.session.RouterLinks;
 import io.cellgate.router.cache.ResultStore;
 import io.cellgate.router.cluster.ClusterClient;
 import io.cellgate.router.cluster.PrimaryProbe;
@@ -80,7 +81,9 @@ public final class RouterProcess {
             context,
             new ProcessController(
                 context, controlLoop, new RouterServer(monitor, probe), networks));
-    SqlServer sqlServer = startSqlServer(context, loops, sqlLoops);
+    List<String> routerIds = config.getRouters().stream().map(ProcessConfig::id).toList();
+    RouterLinks links = new RouterLinks(controlLoop, controlNetwork, routerIds);
+    SqlServer sqlServer = startSqlServer(context, loops, sqlLoops, links);
     StatusPage statusPage =
         new StatusPage(
             new ClusterAdmin(config, context.credentials())::getStatus, sqlServer::verifyReader);
@@ -92,7 +95,7 @@ public final class RouterProcess {
   }
 
   private static SqlServer startSqlServer(
-      ProcessContext context, EventLoops loops, List<SqlLoop> sqlLoops) throws IOException {
+      ProcessContext context, EventLoops loops, List<SqlLoop> sqlLoops, RouterLinks links) throws IOException {
     ClusterConfig config = context.config();
     ProcessConfig process = context.process();
     SslContext tls = context.loadClientFacingTls();
@@ -107,7 +110,7 @@ public final class RouterProcess {
             config.getSettings().readLog()
                 ? context.directory().getPath().resolve("reads.log")
                 : null);
-    SqlServer server = new SqlServer(options, sqlLoops, context.counters());
+    SqlServer server = new SqlServer(options, sqlLoops, links, context.counters());
     InetSocketAddress address = config.getListenAddress(process, process.mysqlPort());
     try {
       server.listen(
