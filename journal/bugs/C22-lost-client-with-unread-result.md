@@ -1,6 +1,6 @@
 # C22: A lost client with an unread result holds its locks for 5 minutes
 
-Verdict: fixed. Test: `PeerLivenessTest.peerWithUnreadDataIsStalledBeforeAnyProbeFails`
+Verdict: fixed. Test: `PeerLivenessTest.peerWithUnreadDataIsStalledBeforeAnyProbeFails`, `StalledClientTest`
 
 Found by reading the manual against the promise that a silent host is dropped in about 40 s.
 

@@ -12,4 +12,4 @@ Locking the key before the DDL lock was rejected, since it needs another shard p
 
 After an implicit commit, every error that invites a retry becomes 9007. Errors of the statement itself, such as 1050, keep MySQL's code, because migration tools act on it, and 9004 stays 9004.
 
-**Cost.** The build gives up after 40 s instead of about 60 s, and takes the DDL lock briefly for each attempt. An interrupted DDL statement that committed writes gets 9007 where MySQL gives 1317.
+**Cost.** The build gives up after 40 s instead of about 60 s, also if overlapping writers of duplicates all roll back, and takes the DDL lock briefly for each attempt. An interrupted DDL statement that committed writes gets 9007 where MySQL gives 1317.

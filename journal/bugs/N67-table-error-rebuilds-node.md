@@ -1,6 +1,6 @@
 # N67: One EIO in one replica's flush discards every replica of the node
 
-Verdict: fixed. Test: `EngineErrorsTest.backgroundErrorIsCorruptionOnlyIfAFileIsLost`
+Verdict: fixed. Test: `EngineErrorsTest.backgroundErrorIsCorruptionOnlyIfAFileIsLost`, `EngineErrorsTest.failedFlushAndLaterWritesAreTranslated`
 
 Found by a model tester of durability, who injected one EIO into the fsync of a table.
 

@@ -1,7 +1,7 @@
 package io.cellgate.cli.operations;
 
-import static io.cellgate.cli.harness.Queries.executeForCode;
 import static io.cellgate.cli.harness.Queries.execute;
+import static io.cellgate.cli.harness.Queries.executeForCode;
 import static io.cellgate.cli.harness.Queries.queryRows;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -38,7 +38,8 @@ class RemoteKillIT {
       execute(killer, "KILL QUERY " + id);
       assertThat(debitCode.get(120, SECONDS)).isEqualTo(1317);
       execute(holder, "ROLLBACK");
-      assertThat(queryRows(target, "SELECT balance FROM accounts FOR UPDATE").getFirst()).isEqualTo("100");
+      assertThat(queryRows(target, "SELECT balance FROM accounts FOR UPDATE").getFirst())
+          .isEqualTo("100");
     }
   }
 
@@ -69,5 +70,4 @@ class RemoteKillIT {
     return DriverManager.getConnection(
         "jdbc:mysql://127.0.0.1:" + cluster.getPort(site), "reports", "secret");
   }
-
 }

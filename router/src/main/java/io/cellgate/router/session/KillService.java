@@ -44,8 +44,8 @@ final class KillService {
     Consumer<Result> respond = result -> caller.loop.execute(() -> callback.onSuccess(result));
     links
         .loop()
-        .execute(
-            () -> clientsByRouterId.computeIfAbsent(routerId, Client::new).sendRequest(request, respond));
+        .execute(() ->
+            clientsByRouterId.computeIfAbsent(routerId, Client::new).sendRequest(request, respond));
   }
 
   private void killLocalConnection(
@@ -89,8 +89,8 @@ final class KillService {
           result ->
               links
                   .loop()
-                  .execute(
-                      () -> connection.send(writer -> writer.writeVarLong(requestId).writeEnum(result)));
+                  .execute(() ->
+                      connection.send(writer -> writer.writeVarLong(requestId).writeEnum(result)));
       killLocalConnection(
           decodeMessage(message, KillRequest::readFrom),
           server.loops.getFirst(),

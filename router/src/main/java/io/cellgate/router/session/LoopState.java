@@ -1,6 +1,5 @@
 package io.cellgate.router.session;
 
-import io.cellgate.transport.netty.PeerLiveness;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.position.PositionToken;
@@ -13,6 +12,7 @@ import io.cellgate.router.variables.SystemVariables;
 import io.cellgate.sql.catalog.CatalogCache;
 import io.cellgate.sql.parser.Normalizer;
 import io.cellgate.transport.netty.LoopPacer;
+import io.cellgate.transport.netty.PeerLiveness;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,7 +58,10 @@ final class LoopState {
 
   /** Closes the sessions that hold locks or a snapshot for a lost host, now and periodically. */
   void checkClients() {
-    sessions.values().stream().filter(session -> session.isAbandoned(PeerLiveness.TIMEOUT)).toList().forEach(Session::disconnect);
+    sessions.values().stream()
+        .filter(session -> session.isAbandoned(PeerLiveness.TIMEOUT))
+        .toList()
+        .forEach(Session::disconnect);
     loop.schedule(CLIENT_CHECK_INTERVAL_NANOS, this::checkClients);
   }
 

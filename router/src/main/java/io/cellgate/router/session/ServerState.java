@@ -45,7 +45,11 @@ final class ServerState {
   private final Account rootAccount;
   private final long startNanos;
 
-  ServerState(SqlServerOptions options, List<SqlLoop> sqlLoops, RouterLinks links, Counters processCounters) {
+  ServerState(
+      SqlServerOptions options,
+      List<SqlLoop> sqlLoops,
+      RouterLinks links,
+      Counters processCounters) {
     this.options = options;
     rootAccount = new Account(Account.ROOT_USER, 0, options.rootPassword(), AccessLevel.ADMIN);
     loops =

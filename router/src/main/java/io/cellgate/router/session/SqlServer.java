@@ -26,8 +26,6 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** A router's MySQL endpoint. Each connection stays on the event loop that accepted it. */
@@ -44,7 +42,8 @@ public final class SqlServer implements AutoCloseable {
 
   private @Nullable Channel listener;
 
-  public SqlServer(SqlServerOptions options, List<SqlLoop> loops, RouterLinks links, Counters counters) {
+  public SqlServer(
+      SqlServerOptions options, List<SqlLoop> loops, RouterLinks links, Counters counters) {
     server = new ServerState(options, loops, links, counters);
     catalogRefresher =
         new CatalogRefresher(loops.getFirst().loop(), loops.getFirst().cluster(), server.catalogs);

@@ -154,7 +154,8 @@ final class StatementDispatcher {
             case UNKNOWN_CONNECTION ->
                 throw SqlError.UNKNOWN_CONNECTION.toException("Unknown thread id: " + id);
             case NOT_OWNER ->
-                throw SqlError.NOT_CONNECTION_OWNER.toException("You are not owner of thread " + id);
+                throw SqlError.NOT_CONNECTION_OWNER.toException(
+                    "You are not owner of thread " + id);
             // Connector/J throws this error in place of the success of the statement that it timed.
             case UNREACHABLE ->
                 throw ClusterError.OUTCOME_UNKNOWN.toException(

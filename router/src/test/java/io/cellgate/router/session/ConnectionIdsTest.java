@@ -12,7 +12,8 @@ class ConnectionIdsTest {
   @ParameterizedTest
   @ValueSource(ints = {3, 300, 1280})
   void everyRouterFindsTheRouterOfAnId(int routerCount) {
-    List<String> routerIds = IntStream.range(0, routerCount).mapToObj(index -> "r" + index).toList();
+    List<String> routerIds =
+        IntStream.range(0, routerCount).mapToObj(index -> "r" + index).toList();
     ConnectionIds first = new ConnectionIds(routerIds, "r0");
     for (String routerId : routerIds) {
       int id = new ConnectionIds(routerIds, routerId).allocateId();

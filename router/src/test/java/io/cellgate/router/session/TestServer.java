@@ -1,16 +1,16 @@
 package io.cellgate.router.session;
 
-import io.cellgate.transport.netty.NettyNetwork;
-import io.cellgate.transport.netty.InjectedLinks;
-import io.cellgate.transport.netty.Credentials;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.auth.PasswordHash;
 import io.cellgate.core.runtime.Counters;
+import io.cellgate.transport.netty.Credentials;
 import io.cellgate.transport.netty.EventLoops;
+import io.cellgate.transport.netty.InjectedLinks;
 import io.cellgate.transport.netty.NettyEventLoop;
+import io.cellgate.transport.netty.NettyNetwork;
 import io.netty.channel.ReflectiveChannelFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

@@ -1,10 +1,10 @@
 package io.cellgate.server.process;
 
-import io.cellgate.router.session.RouterLinks;
 import io.cellgate.router.cache.ResultStore;
 import io.cellgate.router.cluster.ClusterClient;
 import io.cellgate.router.cluster.PrimaryProbe;
 import io.cellgate.router.routing.ClusterMonitor;
+import io.cellgate.router.session.RouterLinks;
 import io.cellgate.router.session.SessionLimits;
 import io.cellgate.router.session.SqlLoop;
 import io.cellgate.router.session.SqlServer;
@@ -95,7 +95,8 @@ public final class RouterProcess {
   }
 
   private static SqlServer startSqlServer(
-      ProcessContext context, EventLoops loops, List<SqlLoop> sqlLoops, RouterLinks links) throws IOException {
+      ProcessContext context, EventLoops loops, List<SqlLoop> sqlLoops, RouterLinks links)
+      throws IOException {
     ClusterConfig config = context.config();
     ProcessConfig process = context.process();
     SslContext tls = context.loadClientFacingTls();
