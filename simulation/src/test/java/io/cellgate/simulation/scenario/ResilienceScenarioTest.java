@@ -73,7 +73,7 @@ class ResilienceScenarioTest extends Scenario {
 
   @ParameterizedTest
   @ValueSource(strings = {"a", "b"})
-  void onlyReadsOfTheRoutersOwnWritesWaitThroughASiteLossAndWritesResume(String lostSite) {
+  void noReadWaitsThroughASiteLossAndWritesResume(String lostSite) {
     List<SessionRecord> writes = new ArrayList<>();
     List<SessionRecord> otherReads = new ArrayList<>();
     String otherSite = lostSite.equals("a") ? "b" : "a";
@@ -91,12 +91,8 @@ class ResilienceScenarioTest extends Scenario {
             });
 
     assertThat(otherReads).allMatch(read -> read.isSuccessful() && getDurationMillis(read) <= 10);
-    assertThat(reads).allMatch(read -> read.isSuccessful() && getDurationMillis(read) < 800);
-    // Only those that began before the router detected the failover, and after a write of X.
-    // X's primary is in site a, so its loss leaves no such write.
-    assertThat(reads)
-        .filteredOn(read -> getDurationMillis(read) > 10)
-        .hasSizeLessThanOrEqualTo(lostSite.equals("b") ? 6 : 0);
+    // The first write of X after the loss is 200 ms later, so it waits in place of these reads.
+    assertThat(reads).allMatch(read -> read.isSuccessful() && getDurationMillis(read) <= 10);
     // Below the timeout of a connection to the silent primary.
     assertThat(writes).allMatch(write -> write.isSuccessful() && getDurationMillis(write) < 1800);
   }
