@@ -1,12 +1,26 @@
 # B15: During a recovery, overload gives timeouts and not 9002
 
-Verdict: fixed. Test: `AdmissionControlTest.shedsLastingOverloadOfPooledClientsDuringARecovery`, `OpenLoopAdmissionTest.recoveryShedsOverloadThatLastsUntilItEnds`
+Verdict: open. Test: `AdmissionControlTest.shedsLastingOverloadOfPooledClientsDuringARecovery`
 
-Found by a model, in site-loss runs on real machines. While a site was down or had just returned, a router refused a read only after it had queued for 2 s, so clients with a shorter timeout gave up on
-work that the router still did.
+Found by a model, in site-loss runs on real machines. While a site is down or has just returned, a router refuses a read only after it has queued for 2 s, so clients with a shorter timeout give up on
+work that the router still does. The test's control, outside a recovery, passes.
 
-Queueing was chosen because the backlogs of a site loss drained by themselves in 5 to 15 s (`journal/site-loss-at-peak.md`). So a recovery now suspends shedding only until the time with overload exceeds
-the time without by 15 s. Repeated short backlogs still queue (`repeatedBacklogsOfARecoveryQueue`).
+Queueing was chosen because a refusal costs nearly as much as an answer, and a machine can be slow for seconds (`journal/site-loss-at-peak.md`, "The price of queueing").
 
-**Cost.** A machine that is slow for over 15 s in a site loss refuses reads that it would have answered late. The first 15 s of an overload can still end in client timeouts.
-As outside a recovery, a pool that never has an idle connection is not shed. The site loss at peak load has not been measured again, which needs idle machines.
+## A failed attempt
+
+[The patch](../alternatives/shed-lasting-overload-in-recovery.patch) sheds once the time with overload exceeds the time without by 15 s. It passes this test and the other tests of admission control, but changed nothing on
+real processes: 2 shards, site c killed, and `bench` rising to 60,000 reads/s at one router, with a timeout of 3 s. Single runs, on 32 cores with a load average of 90 to 230:
+
+| Run | Point reads refused | Timed out |
+|---|---|---|
+| Without the patch | 0 | 1,759,251 of a 60 s run |
+| The 15 s rule | 0 | 1,688,662 of a 60 s run |
+| Also no end of the overload while nothing is shed and a backlog shows (the whole patch), two runs | 0, 0 | 1,844,536 and 1,897,889 of 50 s runs |
+| Control: no site lost | 34,327 | 434,987; none in the samples of the last 35 s |
+
+A trace of the last attempt showed that the loop rarely counted as overloaded: its share of long batches jumped between 0 and 95% from window to window, so the onset seldom came, and the balance stayed at 0.
+The load generator competed for the same cores, so the backlog may also have been its own. Passing the unit test is therefore no evidence of a fix. A further attempt needs idle machines, and probably
+a signal other than the length of batches.
+
+Known issue: While a site is down, and for a minute after it returns, load above the remaining capacity shows as latency and client timeouts instead of error 9002. Size each site for the load of a lost one, and bound the pool's wait.

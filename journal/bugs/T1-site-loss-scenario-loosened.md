@@ -1,6 +1,6 @@
-# T1: The site-loss scenario allows six slow reads
+# T1: The site-loss scenario allowed six slow reads
 
-Verdict: breaks no promise. Test: `ResilienceScenarioTest.onlyReadsOfTheRoutersOwnWritesWaitThroughASiteLossAndWritesResume`
+Verdict: fixed. Test: `ResilienceScenarioTest.noReadWaitsThroughASiteLossAndWritesResume`
 
-Found by a model, in the test's history. The old limit of 10 ms still applies to every read of another router and of keys that were not written, for both lost sites.
-It is relaxed only for reads of a key that the same router has just written, which is the cost of a fix (B14). The test is unchanged.
+Found by a model, in the test's history. The limit of 10 ms had been relaxed for reads of a key that the same router had just written (B14). Since the fix of W3 that write waits instead,
+and the test again requires every read within 10 ms, for both lost sites and both layouts, with its workload and timing unchanged. A write in the first 200 ms of the loss would still delay such reads.

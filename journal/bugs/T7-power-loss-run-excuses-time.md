@@ -2,5 +2,8 @@
 
 Verdict: breaks no promise.
 
-Found by a model, in `journal/power-loss.md`; judged by reading. What is excused is availability while every machine is off or booting. The bound of 30 s is for the loss of one site.
+Found by a model, in `journal/power-loss.md`. What is excused is availability while every machine is off or booting. The bound of 30 s is for the loss of one site.
 Of the five recorded runs, four fail with nothing excused (outages of up to 38 s), so the one pass is no evidence for that bound. B3 is the open bug of a power loss.
+
+No test of the suite excuses that time; it is a way to judge a recorded run on virtual machines, which could not be repeated. On one machine with a load average of 140, all processes of 8 shards were killed three times and
+started 2 s later. An UPDATE of all shards succeeded 9.2, 8.6 and 9.5 s after the kill, with nothing excused, and no acknowledged write was lost. That keeps the page cache and has no boot and no second fault, so it does not replace that run.

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Refuses the new work that one event loop has no time for. A request waits in its socket for as
  * long as the loop takes over the previous batch of ready connections. Open-loop overload is shed
- * by {@link QueueDelayLimit}. Closed-loop clients, and during a recovery all clients until the
- * overload has lasted, queue instead, up to a budget for each batch. See journal/overload.md.
+ * by {@link QueueDelayLimit}. Closed-loop clients, and all clients during a recovery, queue
+ * instead, up to a budget for each batch. See journal/overload.md.
  */
 public final class AdmissionControl {
   /** The time in which a batch admits work once the loop has a backlog. Writes are shed first. */
@@ -64,8 +64,7 @@ public final class AdmissionControl {
       startBatch();
       return null;
     }
-    if (queueDelayLimit.isOverloaded()
-        && (queueDelayLimit.isOverloadLasting() || !isClusterRecovering.getAsBoolean())) {
+    if (queueDelayLimit.isOverloaded() && !isClusterRecovering.getAsBoolean()) {
       return queueDelayLimit.tryAdmit(getElapsedNanos()) ? null : refusal;
     }
     boolean exceedsBudget =

@@ -51,9 +51,6 @@ public final class QueueDelayLimit {
   /** Per window, so {@link #peakServedRate} halves in 70 s. */
   private static final double PEAK_DECAY_FACTOR = 0.999;
 
-  /** The backlogs of a site loss at peak load drained by themselves within this time. */
-  private static final long LASTING_OVERLOAD_NANOS = SECONDS.toNanos(15);
-
   private final OpenLoopDetector openLoopDetector;
   private long windowStartNanoTime;
   private long lastOverloadNanoTime;
@@ -64,9 +61,6 @@ public final class QueueDelayLimit {
   private int congestedWindowCount;
   private int lateRequestCount;
   private long limitNanos = MAX_LIMIT_NANOS;
-
-  /** The recent time with overload less that without, up to twice the threshold. */
-  private long overloadBalanceNanos;
 
   /** Requests per nanosecond, refused ones included. */
   private double requestRate;
@@ -90,11 +84,6 @@ public final class QueueDelayLimit {
 
   boolean isOverloaded() {
     return limitNanos < MAX_LIMIT_NANOS;
-  }
-
-  /** Returns whether overload has prevailed for longer than a backlog takes to drain. */
-  boolean isOverloadLasting() {
-    return overloadBalanceNanos >= LASTING_OVERLOAD_NANOS;
   }
 
   /** Under overload, decides on a request that is read {@code elapsedNanos} into its batch. */
@@ -123,11 +112,6 @@ public final class QueueDelayLimit {
     if (isOverloaded()) {
       lastOverloadNanoTime = now;
     }
-    overloadBalanceNanos =
-        Math.clamp(
-            overloadBalanceNanos + (isOverloaded() ? durationNanos : -durationNanos),
-            0,
-            2 * LASTING_OVERLOAD_NANOS);
     boolean wasOverloaded = now - lastOverloadNanoTime < REENTRY_NANOS;
     if (!wasOverloaded) {
       peakServedRate = Math.max(requestRate, peakServedRate * PEAK_DECAY_FACTOR);

@@ -8,6 +8,7 @@ import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.testing.TestLoop;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AdmissionControlTest {
   private final TestLoop loop = new TestLoop();
@@ -84,6 +85,9 @@ class AdmissionControlTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "B15: during a recovery, reads queue for up to 2 s instead of getting 9002",
+      withExceptions = AssertionError.class)
   void shedsLastingOverloadOfPooledClientsDuringARecovery() {
     isRecovering = true;
     assertThat(runOverloadOfPooledClients()).isLessThan(300);

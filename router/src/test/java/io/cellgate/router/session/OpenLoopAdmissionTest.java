@@ -122,27 +122,6 @@ class OpenLoopAdmissionTest {
   }
 
   @Test
-  void recoveryShedsOverloadThatLastsUntilItEnds() {
-    isClusterRecovering = true;
-    startOverload();
-    assertThat(runBatches(LONG_BATCH, 14_000)).isZero();
-    runBatches(LONG_BATCH, 1000);
-    assertThat(runBatches(LONG_BATCH, 60_000)).isGreaterThan(90);
-
-    runBatches(SHORT_BATCH, 40_000);
-    assertThat(runBatches(LONG_BATCH, 14_000)).isZero();
-  }
-
-  @Test
-  void repeatedBacklogsOfARecoveryQueue() {
-    isClusterRecovering = true;
-    for (int backlog = 0; backlog < 10; backlog++) {
-      runNormalLoad();
-      assertThat(runBatches(LONG_BATCH, 8000)).isZero();
-    }
-  }
-
-  @Test
   void burstOfLoginsPostponesTheOnset() {
     runNormalLoad();
     loginsPerBatch = 10;
