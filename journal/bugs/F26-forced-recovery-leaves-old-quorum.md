@@ -5,10 +5,17 @@ Verdict: open. Test: `UndetectableFaultTest.forcedRecoveryWithARebuiltNodeLeaves
 Found by a model tester of the fix of F16. Three nodes hung. The operator rebuilt one on a new machine, and forced a recovery with it and the other two. The three old processes resumed, cut off from those.
 They elected a primary and acknowledged a write, which was lost when the sides met. By reading, `replace-node` has the same gap.
 
-**Why no fix exists.** The three old processes and their router receive nothing from the recovered side. Their inputs are those of a pause and the loss of a two-replica site, after which they must serve.
+**The part that is fixed.** A router that had seen the recovery went back to the old quorum once the recovered replicas fell silent. On real processes it acknowledged a write that was then lost, and its
+locking read missed 20 rows. It now uses no replica whose recovery epoch is below the highest that it has seen (`ShardHealthTest.replicasThatMissedAForcedRecoveryAreNotUsed`), and refuses both.
+Cost: after a whole shard is restored from backups that precede a forced recovery, the routers must be restarted.
+
+**Refusals that do not help.** Requiring all five replicas to run only makes the operator rebuild the other two: the three old processes still learn nothing. Refusing while a missing node's port accepts
+connections detects a stopped process, but not a partition, which looks like a destroyed host. Passing the epoch between routers races with the first request of one that resumes, and reaches none that is cut off.
+
+**Why no fix exists for the rest.** The three old processes and their router receive nothing from the recovered side. Their inputs are those of a pause and the loss of a two-replica site, after which they must serve.
 A lease does not help, since they renew it among themselves. The recovered side has the inputs of three destroyed machines, which is the case that the command exists for, so it cannot refuse either.
 Only the operator can tell a hung machine from a destroyed one.
 
 **What changed.** The runbook has a step that powers those machines off before the recovery, and the command says so in its dry run. Without the old machines, at most two replicas miss the recovery.
 
-Known issue: If a forced recovery counts a rebuilt or replaced node whose old machine is only hung or cut off, that machine and two others can form a second quorum, whose acknowledged writes are lost. Power off the old machines before `force-recovery`, and keep them off.
+Known issue: If a forced recovery counts a rebuilt or replaced node whose old machine is only hung or cut off, that machine and two others can form a second quorum. A router that has not seen the recovery, or has restarted since, then acknowledges writes that are lost. Power off the old machines before `force-recovery`, and keep them off.

@@ -116,10 +116,10 @@ class HistoryConflictIT {
       directories.add(directory.getPath().resolve("state"));
       directories.add(directory.createRollbackRecordDirectory());
     }
+    long term;
     try (Connection connection = cluster.connect("a")) {
       execute(connection, "CREATE TABLE t (id INT PRIMARY KEY)");
       // After an election, the reverted replicas could use its term again, and hide the conflict.
-      long term;
       do {
         term = getTerm(cluster);
         for (int slot = 0; slot < directories.size(); slot += 2) {
@@ -160,6 +160,18 @@ class HistoryConflictIT {
     // The primary may learn of its revert and step down before the second replica hears from it.
     Predicate<ReplicaSpec> hasMarker = replica -> Files.exists(getMarker(cluster, replica));
     Waiting.waitUntil("a replica stops", () -> intact.stream().anyMatch(hasMarker));
+    if (restartsOthers) {
+      // A restarted process has no evidence of the revert, so the primary stays.
+      Waiting.waitUntil("both replicas stop", () -> intact.stream().allMatch(hasMarker));
+    }
+    for (ReplicaSpec replica : intact) {
+      var state = cluster.getStatus().getReplica(replica.id()).state();
+      if (state != null) {
+        assertThat(state.replication().lastTerm())
+            .as("the last term of " + replica.id())
+            .isEqualTo(term);
+      }
+    }
     return intact.stream().filter(hasMarker).findFirst().orElseThrow();
   }
 

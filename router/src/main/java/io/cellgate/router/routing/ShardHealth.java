@@ -144,7 +144,7 @@ final class ShardHealth {
       if (now - replica.reportNanoTime < UNRESPONSIVE_AFTER_NANOS) {
         highestClosed = Math.max(highestClosed, report.closedPosition());
         // A candidate that is cut off has the highest term, and deposes nobody.
-        if (report.primaryIndex() >= 0 && report.term() > term) {
+        if (report.primaryIndex() >= 0 && report.term() > term && !isSuperseded(report)) {
           term = report.term();
           primaryIndex = report.primaryIndex();
         }
@@ -206,10 +206,17 @@ final class ShardHealth {
     return replica.reportedDown && now - replica.reportNanoTime < UNRESPONSIVE_AFTER_NANOS;
   }
 
-  private static ShardRoute.Replica rankReplica(ReplicaState replica, boolean primary, long now) {
+  /** Replicas that have missed a forced recovery can be a quorum, whose writes are discarded. */
+  private boolean isSuperseded(ReplicaReport report) {
+    return report.recoveryEpoch() < recoveryEpoch;
+  }
+
+  private ShardRoute.Replica rankReplica(ReplicaState replica, boolean primary, long now) {
     long unresponsiveNanos = now - replica.reportNanoTime;
     long position = replica.report.closedPosition();
-    if (!replica.report.readable() || unresponsiveNanos > Connection.LIVENESS_TIMEOUT_NANOS) {
+    if (!replica.report.readable()
+        || isSuperseded(replica.report)
+        || unresponsiveNanos > Connection.LIVENESS_TIMEOUT_NANOS) {
       return ShardRoute.Replica.UNUSABLE;
     }
     if (unresponsiveNanos >= UNRESPONSIVE_AFTER_NANOS) {

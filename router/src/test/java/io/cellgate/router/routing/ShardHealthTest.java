@@ -51,6 +51,20 @@ class ShardHealthTest {
   }
 
   @Test
+  void replicasThatMissedAForcedRecoveryAreNotUsed() {
+    ShardHealth health = new ShardHealth(REPLICAS, "b", 0);
+    health.record(0, new ReplicaReport(true, 1 << 20, 0, 1, 1, 1, 1), true, 0);
+    assertThat(health.computeRoute(0).primaryIndex()).isZero();
+
+    for (int index = 2; index < 5; index++) {
+      health.record(index, new ReplicaReport(true, 2, 2, 2, 2, 2, 0), true, toNanos(3000));
+    }
+    ShardRoute route = health.computeRoute(toNanos(3000));
+    assertThat(route.primaryIndex()).isEqualTo(-1);
+    assertThat(route.replicas()).containsOnly(ShardRoute.Replica.UNUSABLE);
+  }
+
+  @Test
   void candidateThatIsCutOffDoesNotHideThePrimary() {
     ShardHealth health = new ShardHealth(REPLICAS, "a", 0);
     recordReport(health, 0, 1000, 1000, 1000, 1000);
