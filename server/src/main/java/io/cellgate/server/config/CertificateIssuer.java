@@ -3,21 +3,29 @@ package io.cellgate.server.config;
 import io.cellgate.server.CommandException;
 import io.cellgate.transport.netty.Credentials;
 import io.cellgate.transport.netty.PeerTls;
+import io.cellgate.transport.netty.TlsIdentity;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.SecureRandom;
+import java.security.cert.CertPathValidator;
+import java.security.cert.CertificateFactory;
+import java.security.cert.PKIXParameters;
+import java.security.cert.TrustAnchor;
+import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
@@ -58,15 +66,14 @@ public final class CertificateIssuer {
   }
 
   /**
-   * Issues a certificate for the operator and each host that has none, creating the authority at
+   * Issues a certificate for the operator and each host that has no valid one, creating the authority at
    * first use, and returns their names.
    *
    * @param renew whether to replace existing host and operator certificates too
    */
   public List<String> issueCertificates(Duration validity, boolean renew) {
     try {
-      boolean newAuthority = Files.notExists(secrets.getCertificateFile(Secrets.AUTHORITY_NAME));
-      if (newAuthority) {
+      if (Files.notExists(secrets.getCertificateFile(Secrets.AUTHORITY_NAME))) {
         createAuthority();
       }
       List<String> names =
@@ -74,8 +81,7 @@ public final class CertificateIssuer {
                   Stream.of(Credentials.OPERATOR_ID),
                   config.getProcesses().stream().map(ProcessConfig::host))
               .distinct()
-              .filter(
-                  name -> newAuthority || renew || !Files.exists(secrets.getCertificateFile(name)))
+              .filter(name -> renew || !hasValidCertificate(name))
               .toList();
       for (String name : names) {
         issueCertificate(name, validity);
@@ -85,6 +91,30 @@ public final class CertificateIssuer {
       throw new CommandException(
           "cannot issue certificates in " + secrets.directory() + ": " + e, e);
     }
+  }
+
+  private boolean hasValidCertificate(String name) {
+    try {
+      PKIXParameters parameters =
+          new PKIXParameters(
+              readCertificates(Secrets.AUTHORITY_NAME).stream()
+                  .map(authority -> new TrustAnchor(authority, null))
+                  .collect(Collectors.toSet()));
+      parameters.setRevocationEnabled(false);
+      List<X509Certificate> chain = readCertificates(name);
+      CertPathValidator.getInstance("PKIX")
+          .validate(CertificateFactory.getInstance("X.509").generateCertPath(chain), parameters);
+      return !chain.isEmpty();
+    } catch (NoSuchFileException | GeneralSecurityException _) {
+      return false;
+    } catch (IOException e) {
+      throw new CommandException("cannot read the certificate of " + name + ": " + e, e);
+    }
+  }
+
+  private List<X509Certificate> readCertificates(String name)
+      throws IOException, GeneralSecurityException {
+    return TlsIdentity.readCertificates(secrets.getCertificateFile(name));
   }
 
   private void createAuthority()
@@ -108,6 +138,11 @@ public final class CertificateIssuer {
             .setAlgorithmMapping(X9ObjectIdentifiers.id_ecPublicKey, "EC")
             .getPrivateKey(
                 readPem(secrets.getKeyFile(Secrets.AUTHORITY_NAME), PrivateKeyInfo.class));
+    new TlsIdentity(
+            secrets.getCertificateFile(Secrets.AUTHORITY_NAME),
+            secrets.getKeyFile(Secrets.AUTHORITY_NAME))
+        .requireKeyPair(
+            authorityKey, readCertificates(Secrets.AUTHORITY_NAME).getFirst().getPublicKey());
     KeyPair keys = generateKeyPair();
     GeneralName alternativeName =
         new GeneralName(Hosts.isLiteral(name) ? GeneralName.iPAddress : GeneralName.dNSName, name);

@@ -6,9 +6,11 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.InvalidKeyException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
 import java.security.PublicKey;
+import java.security.Signature;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.interfaces.ECPublicKey;
@@ -41,6 +43,29 @@ public record TlsIdentity(Path certificateFile, Path keyFile) {
         : SslContextBuilder.forClient().keyManager(decoded.key(), decoded.chain());
   }
 
+  public static List<X509Certificate> readCertificates(Path file)
+      throws IOException, GeneralSecurityException {
+    try (InputStream input = Files.newInputStream(file)) {
+      return CertificateFactory.getInstance("X.509").generateCertificates(input).stream()
+          .map(X509Certificate.class::cast)
+          .toList();
+    }
+  }
+
+  /** Throws unless {@code privateKey}, from the key file, belongs to the certificate's key. */
+  public void requireKeyPair(PrivateKey privateKey, PublicKey publicKey)
+      throws GeneralSecurityException {
+    Signature signature =
+        Signature.getInstance(
+            publicKey instanceof ECPublicKey ? "SHA256withECDSA" : "SHA256withRSA");
+    signature.initSign(privateKey);
+    byte[] signed = signature.sign();
+    signature.initVerify(publicKey);
+    if (!signature.verify(signed)) {
+      throw new InvalidKeyException(keyFile + " is not the key of " + certificateFile);
+    }
+  }
+
   private record Decoded(PrivateKey key, List<X509Certificate> chain) {}
 
   /** BoringSSL loads other keys too, and then fails every handshake. */
@@ -58,23 +83,22 @@ public record TlsIdentity(Path certificateFile, Path keyFile) {
 
   /** Returns null unless the key is in PKCS #8 format. */
   private @Nullable Decoded decodeFiles() throws SSLException {
-    try (InputStream certificates = Files.newInputStream(certificateFile)) {
+    try {
       Matcher key = PKCS8_KEY.matcher(Files.readString(keyFile));
-      List<X509Certificate> chain =
-          CertificateFactory.getInstance("X.509").generateCertificates(certificates).stream()
-              .map(X509Certificate.class::cast)
-              .toList();
+      List<X509Certificate> chain = readCertificates(certificateFile);
       if (!chain.isEmpty()) {
         requireSupportedKey(chain.getFirst().getPublicKey());
       }
       if (!key.find() || chain.isEmpty()) {
         return null;
       }
-      return new Decoded(
-          KeyFactory.getInstance(chain.getFirst().getPublicKey().getAlgorithm())
+      PublicKey publicKey = chain.getFirst().getPublicKey();
+      PrivateKey privateKey =
+          KeyFactory.getInstance(publicKey.getAlgorithm())
               .generatePrivate(
-                  new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(key.group(1)))),
-          chain);
+                  new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(key.group(1))));
+      requireKeyPair(privateKey, publicKey);
+      return new Decoded(privateKey, chain);
     } catch (IOException | GeneralSecurityException e) {
       throw new SSLException(e.toString(), e);
     }
