@@ -31,8 +31,9 @@ final class LifecycleCommands {
 
     @Override
     void execute(ClusterConfig config, PrintWriter output) {
-      List<String> ids = selector.selectLocalIds(config);
       ProcessLauncher launcher = new ProcessLauncher(config);
+      // A replaced process still runs here, although the file gives it another host.
+      List<String> ids = selector.selectLocalIds(config, launcher::isRunningHere);
       int runningCount = launcher.findPids(ids).size();
       launcher.stopProcesses(ids);
       launcher.releaseResources(ids);

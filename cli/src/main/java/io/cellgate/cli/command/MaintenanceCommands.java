@@ -54,7 +54,7 @@ final class MaintenanceCommands {
                 .filter(entry -> !entry.getValue().draining())
                 .map(Map.Entry::getKey)
                 .toList();
-        setDraining(admin, ids, true, output);
+        List<String> errors = setDraining(admin, ids, true);
         try {
           // Of two simultaneous drains, at least one now sees the other.
           requireQuorumWithout(ids, admin);
@@ -68,6 +68,11 @@ final class MaintenanceCommands {
                 + " Retained snapshots did not end or gain another holder",
             SNAPSHOT_TIMEOUT,
             () -> findDependentSnapshots(ids, admin.getStatus()));
+        if (!errors.isEmpty()) {
+          throw new CommandException(
+              "these processes stay in service if they run, and the others are drained; repeat the command when they answer, or select only the others:"
+                  + Polling.formatProblems(errors));
+        }
       }
       output.println(
           "Drained. The processes can be stopped; 'cluster undrain' returns them to service.");
@@ -146,7 +151,12 @@ final class MaintenanceCommands {
     @Override
     void execute(ClusterConfig config, PrintWriter output) {
       try (ClusterAdmin admin = new ClusterAdmin(config)) {
-        setDraining(admin, selector.selectIds(config), false, output);
+        List<String> errors = setDraining(admin, selector.selectIds(config), false);
+        if (!errors.isEmpty()) {
+          throw new CommandException(
+              "these processes stay drained if they were, and the others are in service; repeat the command when they answer:"
+                  + Polling.formatProblems(errors));
+        }
       }
       output.println("Returned to service.");
     }
@@ -235,20 +245,13 @@ final class MaintenanceCommands {
     }
   }
 
-  private static void setDraining(
-      ClusterAdmin admin, List<String> ids, boolean draining, PrintWriter output) {
+  /** Returns the errors of the processes that did not answer, unless none did. */
+  private static List<String> setDraining(ClusterAdmin admin, List<String> ids, boolean draining) {
     List<String> errors =
         ClusterAdmin.formatErrors(admin.sendRequest(ids, new AdminRequest.SetDraining(draining)));
     if (errors.size() == ids.size()) {
       throw new CommandException("no selected process answered:" + Polling.formatProblems(errors));
     }
-    if (!errors.isEmpty() && !draining) {
-      throw new CommandException(
-          "these processes stay drained if they were, and the others are in service; repeat the command when they answer:"
-              + Polling.formatProblems(errors));
-    }
-    if (!errors.isEmpty()) {
-      output.println("These processes are unchanged:" + Polling.formatProblems(errors));
-    }
+    return errors;
   }
 }

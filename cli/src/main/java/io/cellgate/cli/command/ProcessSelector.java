@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -45,11 +46,18 @@ final class ProcessSelector {
 
   /** Returns those of {@link #selectIds} whose host is this machine. */
   List<String> selectLocalIds(ClusterConfig config) {
+    return selectLocalIds(config, _ -> false);
+  }
+
+  /** Like the other overload, and also returns those that {@code runsHere}, whatever their host. */
+  List<String> selectLocalIds(ClusterConfig config, Predicate<String> runsHere) {
     List<String> selected = selectIds(config);
     Map<String, Boolean> localHosts = new TreeMap<>();
     List<String> localIds =
         selected.stream()
-            .filter(id -> localHosts.computeIfAbsent(config.getProcess(id).host(), Hosts::isLocal))
+            .filter(id ->
+                localHosts.computeIfAbsent(config.getProcess(id).host(), Hosts::isLocal)
+                    || runsHere.test(id))
             .toList();
     if (!localIds.isEmpty()) {
       return localIds;

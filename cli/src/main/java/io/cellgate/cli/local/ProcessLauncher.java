@@ -52,6 +52,13 @@ public final class ProcessLauncher {
     return pids;
   }
 
+  /** With a shared data directory, the pid in the lock file can be one of another machine. */
+  public boolean isRunningHere(String id) {
+    return findHandles(List.of(id)).stream()
+        .flatMap(handle -> handle.info().commandLine().stream())
+        .anyMatch(commandLine -> commandLine.contains(id));
+  }
+
   /**
    * Starts those of {@code ids} that are not running, waits until they listen, and returns their
    * ids. If one fails, it stops all that it started.

@@ -46,6 +46,12 @@ class DrainIT {
     assertThat(cluster.runCommand("cluster", "undrain").requireFailure()).contains("node-c-0");
   }
 
+  @Test
+  void drainFailsWhileAProcessMayStayInService() {
+    cluster.kill("shard-0-c-0");
+    assertThat(drainSite("c").requireFailure()).contains("stay in service", "node-c-0");
+  }
+
   private CommandResult drainSite(String site) {
     return cluster.runCommand("cluster", "drain", "--site", site);
   }

@@ -66,8 +66,8 @@ public final class CertificateIssuer {
   }
 
   /**
-   * Issues a certificate for the operator and each host that has no valid one, creating the authority at
-   * first use, and returns their names.
+   * Issues a certificate for the operator and each host that has no valid one, creating the
+   * authority at first use, and returns their names.
    *
    * @param renew whether to replace existing host and operator certificates too
    */

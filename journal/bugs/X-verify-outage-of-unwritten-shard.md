@@ -1,0 +1,14 @@
+# X-verify: On 256 shards, `verify` reports an outage of a shard that it did not write to
+
+Verdict: fixed. Test: `VerifyCoverageIT`
+
+Found while running `verify` on 256 shards, and also present in 8202c94. With no fault, it reported that a shard "acknowledged no write for 77,141 ms".
+
+**Cause.** Only an acknowledged write ends an outage, and a write that finds no connection counts for every shard. The busy groups have 672 lists, which are drawn unevenly, so many of 256 shards got no write for minutes.
+The run also took two minutes to start: 4,096 `EXPLAIN` statements ran one after another, each with a round trip to another site.
+
+**Fix.** More clients append to each shard in turn, about every 5 s. The checker is unchanged. The statements run on 12 connections.
+
+**Wrong guess.** `read_mode = 'primary'` was not the cause of the round trips: `EXPLAIN` checks the catalog in every mode.
+
+**Cost.** On many shards, a measured outage is up to about 5 s too long.
