@@ -177,10 +177,7 @@ final class CurrentReader implements LockingReader {
         locks.findConflictingHolders(new LockRequest(key, mode), transaction.owner);
     for (LockOwner holder : holders) {
       OpenTransaction other = term.findTransaction(holder);
-      // Two statements that passed each other's ranges would deadlock when one repeats its page.
-      if (other == null
-          || (other.statement.locksRanges() && !locks.hasKeyLock(key, holder))
-          || other.mayCommitValue(key, mayMatch)) {
+      if (other == null || !canBlockRewrite(other, key) || other.mayCommitValue(key, mayMatch)) {
         return false;
       }
     }
@@ -189,6 +186,18 @@ final class CurrentReader implements LockingReader {
     }
     byte[] value = readValue(key);
     return value == null || !mayMatch.test(value);
+  }
+
+  /**
+   * A holder that has only locked {@code key} is about to write it, and would deadlock with a scan
+   * that then waits for another of its rows. Another scan that locks ranges waits for this one
+   * anyway, and has discarded the writes of the page that it repeats.
+   */
+  private boolean canBlockRewrite(OpenTransaction holder, byte[] key) {
+    return holder.writes.containsKey(key)
+        || (holder.running != null
+            && holder.statement.locksRanges()
+            && locks.hasKeyLock(key, holder.owner));
   }
 
   /**
