@@ -50,37 +50,4 @@ At 1.6% of the time, long passes can still reach the p99 of the primary's node.
 Still in one piece: encoding a large commit on the primary, decoding it on each replica, a page of an INSERT, a page of an UPDATE that
 meets a conflict, and the growth of the row cache's index.
 
-## What a client, a peer or a backlog controls
-
-B is an eighth of the heap. A replica's part of a shared budget follows the rule above.
-
-| Allocation or descriptor | Budget | Beyond it |
-|---|---|---|
-| Recent versions, PREPARE records, unapplied commits | B | Bulk writes wait; all writes at 2 B. Versions 7 s behind the clock are evicted; at 3 B, any |
-| History that waits for eviction, a partly applied command | B / 2 | Replicas that catch up wait |
-| Fragments of unfinished commands | B / 2 | Read from the log again |
-| Decoding one command | One at a time: up to three copies of 64 MiB | |
-| PREPAREs and their locks, on all replicas | 1.25 B | Only the keys stay in memory |
-| PREPAREs of the node's primaries | A fifth of that; twice as much for small ones | 1197 or 9002 |
-| Open transactions, their locks and read sets | B, and at least two of the largest | Rolled back with 1197 or 9002 |
-| One transaction on one shard | 64 MiB, and at most B | 1197 |
-| Row cache | B | The oldest rows are dropped |
-| Unanswered requests of 4 KiB or more | B | 9002 |
-| Waiting reads | B, at 4 KiB each | 9002 |
-| Outcomes and outputs of single-shard commits | B / 2 | The oldest expire |
-| Overlays of retained snapshots | B for each kind, checked before each new one | 9002 |
-| Descriptors of live tables | Half of the limit | Tables are closed |
-| Descriptors of checkpoints | Three eighths of the limit, less 10 per replica | SQL snapshots stay in memory; exports fail |
-| Chunks of states that arrive | 8 transfers of 2 MiB and one row | The sender waits |
-| Chunks of states to send | One per transfer, and 8 transfers per receiving node | It waits for the connection |
-| Log entries in memory | 8 times `cachedBytes` | Read from disk |
-| The log's index | About a tenth of `retainedBytes`, and more while a follower catches up | Segments are purged |
-| Write buffers and block cache, off the heap | 1.75 times `node_cache_mib` | Evictions wait |
-| A connection's send queue, off the heap | 160 MiB | It is closed |
-
-Not charged to the node, by reading and not shown to fail:
-
-- A message that is arriving, up to 128 MiB per connection, and the sum of the send queues. Only authenticated processes of the cluster connect, which also bounds the sockets.
-- The writes of an `ExecuteAndPrepare` between its pages, up to 64 MiB each. They are checked at its PREPARE.
-- Open transactions between two maintenance runs, 80 to 150 ms apart.
-- Cross-shard outcomes and fences, which grow while a participant cannot confirm its RESOLVE, and the keys of PREPAREs that an earlier release logged.
+[node-allocations.md](node-allocations.md) lists every allocation and its bound.

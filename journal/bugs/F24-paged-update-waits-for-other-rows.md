@@ -1,10 +1,26 @@
 # F24: At READ COMMITTED, an UPDATE of several pages waits for rows that do not match
 
-Verdict: open. Test: `StatementCutIT.updateOfSeveralPagesPassesALockedRowThatDoesNotMatch`
+Verdict: fixed. Test: `StatementCutIT.updateOfSeveralPagesPassesALockedRowThatDoesNotMatch`, `updateOfSeveralPagesWaitsForARowThatItsHolderCanMakeMatch`, `holderCannotChangeAPassedRowBeforeTheUpdateEnds`
 
-Known issue: at `READ COMMITTED`, an UPDATE that scans over 4,096 keys of a shard waits for every locked row in its range, and can get 1205 or 1213 where InnoDB passes the row. Index its condition, or split it by key.
+Found by a model tester of the fix of [N22](N22-read-committed-update-sees-half.md), which caused it. The UPDATE got 1205, and two transactions on disjoint rows deadlocked.
 
-Found by a model tester of the fix of [N22](N22-read-committed-update-sees-half.md), which caused it. That fix stays, because the old bug showed half of a transaction.
+## Cause
 
-The holder of a passed row can make it match and commit while the statement runs, and the statement would then see that transaction's other rows. Passing the row and validating it when the cut
-moves was rejected by reading: on a busy table most bulk UPDATEs would get 1213 instead of a short wait. Left to try: visit the passed rows again at the end of the statement.
+Such a statement locks ranges, and that turned the semi-consistent read off. The holder of a passed row could make it match and commit while the statement runs, and the statement would then see only that transaction's other rows.
+
+## Fix
+
+The statement's range lock covers a passed row, so its holder cannot write it again before the statement ends. The row can thus have only its current value, or one that the holder has written already, which a rollback to
+a savepoint can restore. The scan evaluates its condition on all of them, and passes the row if none matches. Its result then holds at every cut. Uncommitted inserts are passed in the same way.
+
+On real processes, 101 such UPDATEs ran beside 630 transactions that changed pairs of rows, with inserts, deletes and savepoints. None saw half of one.
+
+Rejected by reading: validating the passed rows when the cut moves gives most bulk UPDATEs 1213. Visiting them again at the end moves the cut again on all shards, and changes which rows a `LIMIT` takes.
+
+## Cost and limits
+
+The holder waits for the statement if it writes a passed row again, and deadlocks with it if it also holds a row that matches. Unlike InnoDB, the statement still waits, which is safe:
+
+- for a row whose uncommitted value matches, or whose holder is committing;
+- for the ranges of another statement of several pages, so two of them can deadlock across shards;
+- for a holder of over 1,024 writes that has written some key twice, and after 16,384 values of locked rows in one page.

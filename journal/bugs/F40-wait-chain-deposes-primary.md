@@ -23,4 +23,4 @@ A budget of steps for each loop iteration was rejected: a real deadlock's probe 
 ## Cost
 
 A cycle of over eight transactions can last until a repeated probe, up to 800 ms longer. The probe has one more field.
-A probe still follows every edge of a waiter, so w waiters for a row with h shared holders cost w × h steps a round.
+Rows with many shared holders needed [another fix](X-nodes-shared-holders-depose-primary.md).

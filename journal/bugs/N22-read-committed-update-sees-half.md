@@ -19,10 +19,10 @@ Validating the scanned ranges instead of locking them was rejected by reading: a
 ## Cost
 
 A statement of several pages runs its first page twice, and blocks writers in the ranges that it has scanned until it ends.
-It also waits for locked rows that do not match: see [F24](F24-paged-update-waits-for-other-rows.md).
+It also waited for locked rows that do not match: see [F24](F24-paged-update-waits-for-other-rows.md).
 
 ## A bug of the fix
 
 A model tester found that the ranges outlasted the response by one link delay, as in N31. The response now waits for their release (`StatementCutIT.responseOfAStatementOfSeveralPagesFollowsTheReleaseOfItsRanges`).
 
-By reading, the same tester found that a batch which already locked ranges, from its fourth attempt on, did not keep them if only then it got a continuation. It now does; no test reaches that case.
+By reading, the same tester found that a batch which already locked ranges, from its fourth attempt on, did not keep them if only then it got a continuation. It now does, and a request that only confirms a page does not end an autocommit statement. `PagedBatchScenarioTest` has a test for each.

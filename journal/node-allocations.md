@@ -1,0 +1,54 @@
+# What a client, a peer or a backlog can make a node allocate
+
+B is an eighth of the heap. A replica's part of a shared budget follows the rule in [node-budgets.md](node-budgets.md).
+
+| Allocation or descriptor | Bound | Beyond it |
+|---|---|---|
+| Recent versions, PREPARE records, unapplied commits | B | Bulk writes wait, oldest first, except B / 64 a second of medium ones; all writes at 2 B. Versions 7 s behind the clock are evicted; at 3 B, any |
+| History that waits for eviction, a partly applied command | B / 2 | Replicas that catch up wait |
+| Fragments of unfinished commands | B / 2 | Read from the log again |
+| Decoding one command | One at a time: up to three copies of 64 MiB | |
+| PREPAREs and their locks, on all replicas | 1.25 B | Only the keys stay in memory |
+| PREPAREs of the node's primaries | A fifth of that; twice as much for small ones, and once more for those in doubt for over 5 s | 1197 or 9002 |
+| Open transactions, their locks and read sets | B, and at least two of the largest | Rolled back with 1197 or 9002 |
+| One transaction on one shard | 64 MiB, and at most B | 1197 |
+| Row cache | B | The oldest rows are dropped |
+| Unanswered requests, and results that wait for a commit, of 4 KiB or more | B | 9002 |
+| Waiting reads | B, at 4 KiB each | 9002 |
+| Outcomes and outputs of single-shard commits | B / 2 | The oldest expire |
+| Overlays of retained snapshots | B for each kind, checked before each new one | 9002 |
+| Descriptors of live tables | Half of the limit | Tables are closed |
+| Descriptors of checkpoints | Three eighths of the limit, less 10 per replica | SQL snapshots stay in memory; exports fail |
+| Chunks of states that arrive | 8 transfers of 2 MiB and one row | The sender waits |
+| Chunks of states to send | One per transfer, and 8 transfers per receiving node | It waits for the connection |
+| Log entries in memory | 8 times `cachedBytes` | Read from disk |
+| The log's index | About a tenth of `retainedBytes`, and more while a follower catches up | Segments are purged |
+| Write buffers and block cache, off the heap | 1.75 times `node_cache_mib` | Evictions wait |
+| A connection's send queue, off the heap | 160 MiB | It is closed |
+| Arriving requests over 64 KiB | B / 2, or one request of up to 128 MiB | The connection stops reading |
+| Queued results for all routers, off the heap | B / 2; a larger one needs half of that free | A result over 64 KiB gets 9002 |
+| Bytes in the injected links of routers | B / 2, and at least 128 KiB each | The connection stops reading |
+| Smaller requests and replies | About 2 MiB for each connection, and 16,384 connections | Reads wait; connections are refused |
+| Messages between replicas | One arriving and about 1 MiB and one message queued, for each peer. Not charged | The sender waits |
+| Probe steps that wait for a permit | 16,384 small keys for each primary. Not charged | The probe is repeated |
+| Visits of deadlock probes | The steps of the last 2 s; 50,000 a second to many holders. Not charged | |
+| Writes of `ExecuteAndPrepare` between pages | Those that began in the last three iterations of the loop, each within one transaction's limit. Charged at the PREPARE | |
+| Growth of open transactions | What the loop allocates between two maintenance runs, 80 to 150 ms. Charged then | |
+| Cross-shard outcomes and fences | The commits of about 25 s, [also with a shard down](outcome-collection.md). Not charged | |
+| Keys of PREPAREs that an earlier release logged | That log. Not charged | |
+
+## Attempts to end a node
+
+One run each on real processes, on a busy machine: six nodes with heaps of 256 MiB, and 96 connections for 15 s.
+
+| Load | Before | Now |
+|---|---|---|
+| Writes of one row of 16 MB | 3 nodes [exited](bugs/X-nodes-buffers-of-all-connections.md) | No exit, with 4 and 24 threads per router |
+| Reads of that row, 24 threads per router | 5 nodes exited | No exit, on replicas and on primaries |
+| Reads of a row of 5 MB behind its commit | No exit; the simulator held all results | Charged |
+| Open transactions of 14 or 16 MB each | No exit | No exit |
+| Cross-shard INSERTs that 60 indexes, or a default of 16 KB, multiply | No exit with the indexes | No exit with the default |
+| Commits on most of 48 shards for 45 s, 48 connections, heaps of 128 MiB | | No exit, with 107,000 outcomes per node |
+| 1,000 waiters behind 1,000 shared locks, default heap | No exit, but the primary [stepped down](bugs/X-nodes-shared-holders-depose-primary.md) | It stays |
+
+The rows that say "not charged" are bounded by the node's own speed or by the topology, not by its heap. A much faster machine with a small heap could exceed them.
