@@ -137,15 +137,15 @@ final class PrimaryCall {
 
   private void retryOrFail() {
     if (participant.opened) {
-      callback.accept(
-          new Reply.Failed(
-              ClusterError.CONFLICT,
-              "Rolled back: the primary of shard "
-                  + participant.shard
-                  + " failed or moved; try restarting transaction"));
+      callback.accept(new Reply.Failed(createLostPrimaryError(participant.shard)));
     } else {
       retryUntilTimeout(RETRY_DELAY_NANOS, ClusterError.NO_PRIMARY, "has no reachable primary");
     }
+  }
+
+  static DatabaseException createLostPrimaryError(int shard) {
+    return ClusterError.CONFLICT.toException(
+        "Rolled back: the primary of shard " + shard + " failed or moved; try restarting transaction");
   }
 
   private void retryUntilTimeout(long delayNanos, ClusterError timeoutError, String cause) {

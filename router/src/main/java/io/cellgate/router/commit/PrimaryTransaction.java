@@ -182,6 +182,14 @@ public final class PrimaryTransaction implements Transaction {
 
   private void commitWrites(Callback<Long> callback) {
     List<Participant> voters = getLockHolders();
+    for (Participant voter : voters) {
+      if (voters.size() > 1 && client.getLinks(voter.shard).findPrimary() == null) {
+        // The other shards would keep their PREPAREs, with locks and memory, until it returns.
+        abort(PrimaryCall.createLostPrimaryError(voter.shard));
+        callback.onFailure(client.recordFailure(getAbortCause()));
+        return;
+      }
+    }
     List<Guard> guards = collectGuards();
     voters.forEach(voter -> participants.remove(voter.shard));
     close();

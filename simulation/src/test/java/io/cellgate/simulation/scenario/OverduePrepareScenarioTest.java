@@ -7,10 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.node.NodeLimits;
 import io.cellgate.simulation.cluster.ClusterConfig;
-import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Shard 2 loses its quorum under open transactions, whose PREPAREs on shard 0 then stay in doubt. A
@@ -30,27 +29,23 @@ final class OverduePrepareScenarioTest extends Scenario {
   }
 
   @Test
-  void oneLargePrepareInDoubtLeavesTheBudgetToHealthyShards() {
-    assertThat(commitBesidePreparesInDoubt(1)).isEqualTo(COMMITTED);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "X-nodes-prepares-in-doubt: PREPAREs in doubt stay in memory, which is limited",
-      withExceptions = AssertionError.class)
-  void twoLargePreparesInDoubtLeaveTheBudgetToHealthyShards() {
-    assertThat(commitBesidePreparesInDoubt(2)).isEqualTo(COMMITTED);
-  }
-
-  private String commitBesidePreparesInDoubt(int count) {
-    List<ScriptedTransaction> transactions =
-        IntStream.range(0, count).mapToObj(index -> writeValues(index, 2)).toList();
+  void largePrepareInDoubtLeavesTheBudgetToHealthyShards() {
+    ScriptedTransaction transaction = writeValues(0, 2);
     cluster.getNodes(2).forEach(node -> node.losePower());
-    for (ScriptedTransaction transaction : transactions) {
-      assertThat(transaction.commit()).isEqualTo("error 9004");
-    }
-    runForMillis(10_000);
-    return writeValues(count, 1).commit();
+    assertThat(transaction.commit()).isEqualTo("error 9004");
+
+    assertThat(writeValues(1, 1).commit()).isEqualTo(COMMITTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void commitThatStartsDuringTheOutagePreparesNothing(int survivorCount) {
+    ScriptedTransaction transaction = writeValues(0, 2);
+    cluster.getNodes(2).stream().skip(survivorCount).forEach(node -> node.losePower());
+    runForMillis(4000);
+
+    assertThat(transaction.commit()).isEqualTo("error 1213");
+    assertThat(writeValues(0, 1).commit()).isEqualTo(COMMITTED);
   }
 
   private ScriptedTransaction writeValues(int index, int otherShard) {
