@@ -128,7 +128,7 @@ final class CommitParticipant {
             .loop()
             .holdReservation(
                 prepareBudget.reserve(
-                    prepare.id(), prepare.getMemoryBytes(), context.loop().nanoTime()));
+                    prepare.id(), prepare.getMemoryBytes(), position));
     unresolved.put(prepare.id(), new Unresolved(owner, writes, position, reservation));
   }
 
@@ -195,7 +195,7 @@ final class CommitParticipant {
     } else {
       Command.Prepare prepare = transaction.createPrepare(id, writeSet, participants, locks);
       DatabaseException refusal =
-          prepareBudget.findRefusal(id, prepare.getMemoryBytes(), context.loop().nanoTime());
+          prepareBudget.findRefusal(id, prepare.getMemoryBytes(), context.clock().getPosition());
       if (refusal != null) {
         locks.releaseAll(transaction.owner);
         call.reply(new Reply.Failed(refusal));

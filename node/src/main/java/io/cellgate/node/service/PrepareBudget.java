@@ -6,10 +6,11 @@ import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.transport.protocol.TransactionId;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.SequencedSet;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,10 +28,11 @@ public final class PrepareBudget {
   private static final long OVERDUE_NANOS = SECONDS.toNanos(5);
 
   private final MemoryBudget preparedWrites;
-  private final SequencedSet<Reservation> recentReservations = new LinkedHashSet<>();
+  private final NavigableSet<Reservation> recentReservations = new TreeSet<>(Comparator.<Reservation>comparingLong(reservation -> reservation.position).thenComparingLong(reservation -> reservation.sequence));
   private final Map<TransactionId, Long> bytesByTransaction = new HashMap<>();
   private long usedBytes;
   private long overdueBytes;
+  private long lastSequence;
 
   /** {@code preparedWrites} is the budget that the node has for the PREPAREs of all replicas. */
   PrepareBudget(MemoryBudget preparedWrites) {
@@ -38,7 +40,7 @@ public final class PrepareBudget {
   }
 
   /** Returns why a PREPARE of {@code id} that takes {@code byteCount} does not fit, or null. */
-  public @Nullable DatabaseException findRefusal(TransactionId id, long byteCount, long nanoTime) {
+  public @Nullable DatabaseException findRefusal(TransactionId id, long byteCount, long clockPosition) {
     long limitBytes =
         preparedWrites.getCapacityBytes()
             / Math.clamp(preparedWrites.getAccountCount(), 1, REPLICAS_PER_PRIMARY);
@@ -49,7 +51,7 @@ public final class PrepareBudget {
     }
     boolean isSmall = byteCount <= limitBytes / SMALL_PREPARE_DIVISOR;
     while (!recentReservations.isEmpty()
-        && nanoTime - recentReservations.getFirst().startNanoTime >= OVERDUE_NANOS) {
+        && clockPosition - recentReservations.getFirst().position >= OVERDUE_NANOS) {
       overdueBytes += recentReservations.removeFirst().byteCount;
     }
     // Overdue PREPAREs count only beyond one limit, so that they leave room for healthy shards.
@@ -61,9 +63,9 @@ public final class PrepareBudget {
         : null;
   }
 
-  /** Counts a PREPARE of {@code id} until the result is cancelled, which must happen once. */
-  public Cancellable reserve(TransactionId id, long byteCount, long nanoTime) {
-    Reservation reservation = new Reservation(id, byteCount, nanoTime);
+  /** Counts the PREPARE of {@code id} at {@code position} until the result is cancelled, which must happen once. */
+  public Cancellable reserve(TransactionId id, long byteCount, long position) {
+    Reservation reservation = new Reservation(id, byteCount, position);
     recentReservations.add(reservation);
     addBytes(id, byteCount);
     return reservation;
@@ -78,12 +80,13 @@ public final class PrepareBudget {
   private final class Reservation implements Cancellable {
     final TransactionId id;
     final long byteCount;
-    final long startNanoTime;
+    final long position;
+    final long sequence = ++lastSequence;
 
-    Reservation(TransactionId id, long byteCount, long startNanoTime) {
+    Reservation(TransactionId id, long byteCount, long position) {
       this.id = id;
       this.byteCount = byteCount;
-      this.startNanoTime = startNanoTime;
+      this.position = position;
     }
 
     @Override

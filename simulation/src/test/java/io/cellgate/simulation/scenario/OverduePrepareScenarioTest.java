@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.node.NodeLimits;
 import io.cellgate.simulation.cluster.ClusterConfig;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -28,11 +27,16 @@ final class OverduePrepareScenarioTest extends Scenario {
     return config.withLimits(config.replication(), NodeLimits.createDefault(34 << 20));
   }
 
-  @Test
-  void largePrepareInDoubtLeavesTheBudgetToHealthyShards() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void largePrepareInDoubtLeavesTheBudgetToHealthyShards(boolean movesPrimary) {
     ScriptedTransaction transaction = writeValues(0, 2);
     cluster.getNodes(2).forEach(node -> node.losePower());
     assertThat(transaction.commit()).isEqualTo("error 9004");
+    if (movesPrimary) {
+      getReplica(0, 0).execute(replica -> replica.transferPrimary(2));
+      runForMillis(1000);
+    }
 
     assertThat(writeValues(1, 1).commit()).isEqualTo(COMMITTED);
   }
