@@ -19,7 +19,7 @@ Validating the scanned ranges instead of locking them was rejected by reading: a
 ## Cost
 
 A statement of several pages runs its first page twice, and blocks writers in the ranges that it has scanned until it ends.
-It also waited for locked rows that do not match: see [F24](F24-paged-update-waits-for-other-rows.md).
+It also waits for some locked rows that do not match: see [F24](F24-paged-update-waits-for-other-rows.md).
 
 ## A bug of the fix
 

@@ -1,15 +1,19 @@
 # X-nodes: PREPAREs in doubt fill the budget of healthy shards
 
-Verdict: open. Test: `OverduePrepareScenarioTest.twoLargePreparesInDoubtLeaveTheBudgetToHealthyShards`
+Verdict: fixed. Test: `OverduePrepareScenarioTest`
 
-Known issue: if a shard loses its quorum while cross-shard transactions of over 1/32 of a node's heap in total (64 MiB by default) commit with it, that node has less room for other cross-shard commits, and from twice that it refuses large ones with 9002 until the shard returns. Restore the quorum, or split the transactions.
+Found by a model's reading of the fix of N42, and shown on real processes with heaps of 256 MiB. A transaction of 25 MB committed while one of its shards was down. The healthy participant kept its PREPARE, and refused
+the next large commit between healthy shards with 9002.
 
-Found by a model's reading of the fix of N42, and shown in the simulator; not run on real processes. The healthy participant keeps its PREPARE for as long as the outage lasts, so one large transaction made its node refuse all other large ones.
+## Fix
 
-## Partial fix
+- A router rolls a cross-shard transaction back, and sends no PREPARE, if a participant has no primary. So only commits that start before the loss is known stay in doubt, and those fit one limit.
+- PREPAREs that are older than 5 s count only beyond one limit.
 
-PREPAREs that are older than 5 s count only beyond one limit, so the largest single transaction no longer affects others (`oneLargePrepareInDoubtLeavesTheBudgetToHealthyShards`). The cost is that a node's primaries can hold three limits, where they held two.
+The first version took the age from the reservation, and the second commit was still refused in one real run. A new primary makes its reservations again, which the simulator confirmed, so the age now comes from the log position.
+The second commit then succeeded in two runs.
 
-## Left to try
+## Cost and limits
 
-The locks of a PREPARE in doubt must stay, so any budget can be filled. A router could roll back, instead of sending PREPAREs, when it knows that a participant has lost its primary. Only commits that were already under way would then stay in doubt, and they fit one limit.
+A node's primaries can hold three limits, where they held two. A commit that starts while no primary is known gets 1213 at once. The locks of a PREPARE in doubt must stay, so the budget can still fill: after several outages that overlap, or if
+open transactions commit with a primary whose quorum has full disks. Commits beyond it get 9002.
