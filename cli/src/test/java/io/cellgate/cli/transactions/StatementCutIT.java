@@ -83,14 +83,17 @@ class StatementCutIT extends AbstractTransactionIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"INSERT INTO items VALUES (%1$d, 0, 0)", "DELETE FROM items WHERE id = %2$d"})
-  void updateOfSeveralPagesPassesOtherWritesOfRowsThatDoNotMatch(String statement) throws Exception {
+  @ValueSource(
+      strings = {"INSERT INTO items VALUES (%1$d, 0, 0)", "DELETE FROM items WHERE id = %2$d"})
+  void updateOfSeveralPagesPassesOtherWritesOfRowsThatDoNotMatch(String statement)
+      throws Exception {
     assertUpdatePasses(statement);
   }
 
   @Test
   @ExpectedToFail(
-      value = "F24: a statement of several pages waits for a row that is locked and not yet written",
+      value =
+          "F24: a statement of several pages waits for a row that is locked and not yet written",
       withExceptions = AssertionError.class)
   void updateOfSeveralPagesPassesARowThatIsOnlyLocked() throws Exception {
     assertUpdatePasses("SELECT n FROM items WHERE id = %2$d FOR UPDATE");

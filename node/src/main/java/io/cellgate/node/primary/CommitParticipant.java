@@ -127,8 +127,7 @@ final class CommitParticipant {
         context
             .loop()
             .holdReservation(
-                prepareBudget.reserve(
-                    prepare.id(), prepare.getMemoryBytes(), position));
+                prepareBudget.reserve(prepare.id(), prepare.getMemoryBytes(), position));
     unresolved.put(prepare.id(), new Unresolved(owner, writes, position, reservation));
   }
 

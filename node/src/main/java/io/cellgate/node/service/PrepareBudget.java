@@ -28,7 +28,10 @@ public final class PrepareBudget {
   private static final long OVERDUE_NANOS = SECONDS.toNanos(5);
 
   private final MemoryBudget preparedWrites;
-  private final NavigableSet<Reservation> recentReservations = new TreeSet<>(Comparator.<Reservation>comparingLong(reservation -> reservation.position).thenComparingLong(reservation -> reservation.sequence));
+  private final NavigableSet<Reservation> recentReservations =
+      new TreeSet<>(
+          Comparator.<Reservation>comparingLong(reservation -> reservation.position)
+              .thenComparingLong(reservation -> reservation.sequence));
   private final Map<TransactionId, Long> bytesByTransaction = new HashMap<>();
   private long usedBytes;
   private long overdueBytes;
@@ -40,7 +43,8 @@ public final class PrepareBudget {
   }
 
   /** Returns why a PREPARE of {@code id} that takes {@code byteCount} does not fit, or null. */
-  public @Nullable DatabaseException findRefusal(TransactionId id, long byteCount, long clockPosition) {
+  public @Nullable DatabaseException findRefusal(
+      TransactionId id, long byteCount, long clockPosition) {
     long limitBytes =
         preparedWrites.getCapacityBytes()
             / Math.clamp(preparedWrites.getAccountCount(), 1, REPLICAS_PER_PRIMARY);
@@ -63,7 +67,10 @@ public final class PrepareBudget {
         : null;
   }
 
-  /** Counts the PREPARE of {@code id} at {@code position} until the result is cancelled, which must happen once. */
+  /**
+   * Counts the PREPARE of {@code id} at {@code position} until the result is cancelled, which must
+   * happen once.
+   */
   public Cancellable reserve(TransactionId id, long byteCount, long position) {
     Reservation reservation = new Reservation(id, byteCount, position);
     recentReservations.add(reservation);

@@ -145,7 +145,9 @@ final class PrimaryCall {
 
   static DatabaseException createLostPrimaryError(int shard) {
     return ClusterError.CONFLICT.toException(
-        "Rolled back: the primary of shard " + shard + " failed or moved; try restarting transaction");
+        "Rolled back: the primary of shard "
+            + shard
+            + " failed or moved; try restarting transaction");
   }
 
   private void retryUntilTimeout(long delayNanos, ClusterError timeoutError, String cause) {
