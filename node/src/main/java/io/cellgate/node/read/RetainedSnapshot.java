@@ -5,6 +5,8 @@ import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.node.service.Call;
 import io.cellgate.node.state.MetadataKey;
+import io.cellgate.node.state.ShardState;
+import io.cellgate.replication.RecoveryEpoch;
 import io.cellgate.storage.Checkpoint;
 import io.cellgate.storage.Engine;
 import io.cellgate.storage.EngineCorruptedException;
@@ -29,12 +31,15 @@ final class RetainedSnapshot {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(RetainedSnapshot.class);
 
-  /** Since version 3, the checkpoint has {@link MetadataKey#CHECKPOINT_END}. */
-  private static final int FORMAT_VERSION = 3;
+  /** Version 3 added {@link MetadataKey#CHECKPOINT_END}, and 4 the {@link #recoveryEpoch}. */
+  private static final int FORMAT_VERSION = 4;
 
   final RetentionOptions terms;
   final long position;
   final long logIndex;
+
+  /** The {@link RecoveryEpoch} that the original holder had applied when it retained the cut. */
+  final long recoveryEpoch;
 
   /** The RetainSnapshot requests that are answered once the cut is durable. */
   final List<Call> waitingCalls = new ArrayList<>();
@@ -61,10 +66,16 @@ final class RetainedSnapshot {
   int taskCount;
 
   RetainedSnapshot(
-      RetentionOptions terms, long position, long logIndex, Engine.Snapshot view, long nanoTime) {
+      RetentionOptions terms,
+      long position,
+      long logIndex,
+      long recoveryEpoch,
+      Engine.Snapshot view,
+      long nanoTime) {
     this.terms = terms;
     this.position = position;
     this.logIndex = logIndex;
+    this.recoveryEpoch = recoveryEpoch;
     this.view = view;
     this.expiryNanoTime = nanoTime + terms.leaseNanos();
     this.checkpointDeadlineNanoTime = nanoTime;
@@ -85,8 +96,18 @@ final class RetainedSnapshot {
         version == 1 ? RetentionOptions.readVersion1(reader) : RetentionOptions.readFrom(reader),
         reader.readLong(),
         reader.readLong(),
+        version >= 4 ? reader.readLong() : readEarliestEpoch(checkpoint),
         checkpoint,
         nanoTime);
+  }
+
+  /** Returns a lower bound of the cut's epoch, which is 0 for a copy or a corrupted checkpoint. */
+  private static long readEarliestEpoch(Checkpoint checkpoint) {
+    try {
+      return RecoveryEpoch.fromTerm(ShardState.readStoredEntry(checkpoint).term());
+    } catch (EngineCorruptedException _) {
+      return 0;
+    }
   }
 
   /**
@@ -96,7 +117,12 @@ final class RetainedSnapshot {
       Request.OfferSnapshot offer, Checkpoint checkpoint, long nanoTime) {
     RetainedSnapshot cut =
         new RetainedSnapshot(
-            offer.terms(), offer.position(), offer.logIndex(), checkpoint, nanoTime);
+            offer.terms(),
+            offer.position(),
+            offer.logIndex(),
+            offer.recoveryEpoch(),
+            checkpoint,
+            nanoTime);
     cut.expiryNanoTime = nanoTime + offer.remainingLeaseNanos();
     cut.replicated = true;
     return cut;
@@ -115,7 +141,7 @@ final class RetainedSnapshot {
 
   Request.OfferSnapshot createOffer(String sourceId, long nanoTime) {
     return new Request.OfferSnapshot(
-        terms, position, logIndex, getRemainingLeaseNanos(nanoTime), sourceId);
+        terms, position, logIndex, recoveryEpoch, getRemainingLeaseNanos(nanoTime), sourceId);
   }
 
   /**
@@ -153,7 +179,8 @@ final class RetainedSnapshot {
   private byte[] encodeDescription() {
     ByteWriter writer = new ByteWriter().writeByte(FORMAT_VERSION);
     terms.writeTo(writer);
-    byte[] body = writer.writeLong(position).writeLong(logIndex).toByteArray();
+    byte[] body =
+        writer.writeLong(position).writeLong(logIndex).writeLong(recoveryEpoch).toByteArray();
     return new ByteWriter()
         .writeInt(computeChecksum(new ByteReader(body)))
         .writeRaw(body)

@@ -82,11 +82,17 @@ final class RetainedSnapshotReceiver {
       cuts.failCall(call, RetainedSnapshots.RELEASED_BY_OWNER);
       return;
     }
+    if (offer.recoveryEpoch() < cuts.getAppliedEpoch()) {
+      cuts.failCall(call, RetainedSnapshots.RELEASED_BY_RECOVERY);
+      return;
+    }
     if (offer.remainingLeaseNanos() == 0) {
       call.reply(new Reply.Reached(offer.logIndex()));
       return;
     }
-    if (current != null && current.getId() == snapshotId) {
+    if (current != null
+        && current.getId() == snapshotId
+        && current.offer.recoveryEpoch() == offer.recoveryEpoch()) {
       current.offer = offer;
       current.offerNanoTime = context.loop().nanoTime();
     } else if (!cuts.hasCut(snapshotId)) {
@@ -154,6 +160,7 @@ final class RetainedSnapshotReceiver {
     boolean isNeeded() {
       return !cuts.isReleasedByOwner(getId())
           && !cuts.hasCut(getId())
+          && offer.recoveryEpoch() >= cuts.getAppliedEpoch()
           && context.loop().nanoTime() - offerNanoTime
               < Math.min(OFFER_TIMEOUT_NANOS, offer.remainingLeaseNanos());
     }

@@ -44,6 +44,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class RetainedSnapshots {
   static final String RELEASED_BY_OWNER = "it was released";
+  static final String RELEASED_BY_RECOVERY = "its shard had a forced recovery";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(RetainedSnapshots.class);
 
@@ -71,7 +72,10 @@ public final class RetainedSnapshots {
   private boolean creatingCheckpoint;
   private boolean checkingDisk;
   private long lastDiskCheckNanoTime;
-  private long recoveryEpoch;
+
+  /** The applied epoch with which all cuts have been compared, or -1. */
+  private long recoveryEpoch = -1;
+
   private VersionStore historySource;
 
   public RetainedSnapshots(NodeContext context, Engine engine) {
@@ -80,7 +84,6 @@ public final class RetainedSnapshots {
     this.historySource = context.state().getVersions();
     this.overlayMemory = context.loop().openAccount(context.loop().getBudgets().snapshotOverlays());
     this.lastDiskCheckNanoTime = context.loop().nanoTime();
-    this.recoveryEpoch = RecoveryEpoch.fromTerm(ShardState.readStoredEntry(engine).term());
     for (Checkpoint checkpoint : engine.getStoredCheckpoints()) {
       RetainedSnapshot cut = RetainedSnapshot.restore(checkpoint, context.loop().nanoTime());
       if (cut == null || cuts.putIfAbsent(cut.getId(), cut) != null) {
@@ -166,6 +169,7 @@ public final class RetainedSnapshots {
               request.terms(),
               position,
               versions.findLogIndex(position),
+              getAppliedEpoch(),
               isScan ? new HistoryView(versions, position) : versions.retain(position),
               now);
       cut.checkpointDeadlineNanoTime = isScan ? now : now + CHECKPOINT_WINDOW_NANOS;
@@ -197,7 +201,7 @@ public final class RetainedSnapshots {
     }
   }
 
-  /** Takes ownership of {@code cut}, which was received from another holder. */
+  /** Takes ownership of {@code cut}, a copy that is not from before {@link #getAppliedEpoch}. */
   void addCut(RetainedSnapshot cut) {
     releaseInvalidCuts();
     cuts.put(cut.getId(), cut);
@@ -278,12 +282,22 @@ public final class RetainedSnapshots {
     releaseAfterForcedRecovery();
   }
 
-  /** A cut from before a forced recovery can contain writes that the recovery has discarded. */
+  long getAppliedEpoch() {
+    return RecoveryEpoch.fromTerm(context.state().getApplied().term());
+  }
+
+  /**
+   * A cut from before a forced recovery can contain writes that the recovery has discarded. A cut's
+   * epoch exceeds the applied one while a replica replays its log or catches up.
+   */
   private void releaseAfterForcedRecovery() {
-    long appliedEpoch = RecoveryEpoch.fromTerm(context.state().getApplied().term());
+    long appliedEpoch = getAppliedEpoch();
     if (appliedEpoch != recoveryEpoch) {
       recoveryEpoch = appliedEpoch;
-      List.copyOf(cuts.values()).forEach(cut -> release(cut, "its shard had a forced recovery"));
+      cuts.values().stream()
+          .filter(cut -> cut.recoveryEpoch < appliedEpoch)
+          .toList()
+          .forEach(cut -> release(cut, RELEASED_BY_RECOVERY));
     }
   }
 

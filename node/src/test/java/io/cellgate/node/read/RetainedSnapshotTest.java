@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -34,7 +35,8 @@ class RetainedSnapshotTest {
       throws IOException {
     try (Engine engine = RocksEngine.open(root, resources)) {
       Checkpoint checkpoint = createCheckpoint(engine, isReceived);
-      new RetainedSnapshot(RetentionOptions.createForExport(1, "test", 1, 1), 1, 1, checkpoint, 0)
+      new RetainedSnapshot(
+              RetentionOptions.createForExport(1, "test", 1, 1), 1, 1, 0, checkpoint, 0)
           .completeCheckpoint(checkpoint);
     }
     assertRestoredOnlyIfWhole(removedByteCount);
@@ -55,6 +57,21 @@ class RetainedSnapshotTest {
           new ByteWriter().writeInt((int) checksum.getValue()).writeRaw(body).toByteArray());
     }
     assertRestoredOnlyIfWhole(removedByteCount);
+  }
+
+  @Test
+  void restoredCutHasItsOwnEpochInsteadOfTheEngines() {
+    try (Engine engine = RocksEngine.open(root, resources)) {
+      Checkpoint checkpoint = createCheckpoint(engine, false);
+      new RetainedSnapshot(
+              RetentionOptions.createForExport(1, "test", 1, 1), 1, 1, 25, checkpoint, 0)
+          .completeCheckpoint(checkpoint);
+    }
+    try (Engine engine = RocksEngine.open(root, resources)) {
+      assertThat(
+              RetainedSnapshot.restore(engine.getStoredCheckpoints().getFirst(), 0).recoveryEpoch)
+          .isEqualTo(25);
+    }
   }
 
   private static Checkpoint createCheckpoint(Engine engine, boolean isReceived) {

@@ -34,6 +34,8 @@ import org.junit.jupiter.api.Test;
 @OneReplicaPerNode
 final class ForcedRecoveryScenarioTest extends Scenario {
   private static final Row Z = new Row(2, 0);
+  private static final Request SCAN_CUT =
+      new Request.ScanSnapshot(1, true, ListProgram.createFullScan(1, 100));
 
   private List<DataDirectory> backups;
   private TransactionId commitId;
@@ -60,28 +62,78 @@ final class ForcedRecoveryScenarioTest extends Scenario {
   @Test
   void recoveryReleasesRetainedSnapshots() {
     HostedReplica holder = getReplica(1, 4);
-    long position = run("a", planWrite(Y)).getPosition();
-    Request scan = new Request.ScanSnapshot(1, true, ListProgram.createFullScan(1, 100));
-    callDirectly(
-        holder,
-        new Request.RetainSnapshot(
-            new Request.ReadOptions(position, Cluster.MAX_STALENESS_NANOS, SECONDS.toNanos(1)),
-            RetentionOptions.createForExport(1, "test", SECONDS.toNanos(600), 1),
-            true));
-    assertThat(callDirectly(holder, scan)).isInstanceOf(Reply.Rows.class);
+    retainExportCut(holder);
 
     recoverFromBackups();
     holder.getNode().start();
     runForMillis(10_000);
 
-    assertThat(callDirectly(holder, scan))
+    assertThat(callDirectly(holder, SCAN_CUT))
         .isInstanceOfSatisfying(
             Reply.Failed.class,
             failed ->
                 assertThat(failed.error().hasCode(ClusterError.SNAPSHOT_UNAVAILABLE)).isTrue());
   }
 
+  @Test
+  void restartKeepsCutRetainedAfterRecovery() {
+    forceRecoveryFromBackups();
+    runForMillis(2000);
+    HostedReplica holder =
+        cluster.getReplicas(1).stream()
+            .filter(replica -> !replica.equals(cluster.findPrimary(1)))
+            .findFirst()
+            .orElseThrow();
+    retainExportCut(holder);
+
+    holder.getNode().crash();
+    holder.getNode().start();
+    runForMillis(10_000);
+
+    assertThat(callDirectly(holder, SCAN_CUT)).isInstanceOf(Reply.Rows.class);
+  }
+
+  @Test
+  void holderThatMissedRecoveryLeavesNoCopyOfItsCut() {
+    HostedReplica holder = getReplica(1, 4);
+    retainExportCut(holder);
+    recoverFromBackups();
+
+    // The holder can offer its cut, but applies no log entry of the new epoch.
+    holder.getNode().start();
+    while (holder.findStatus() == null) {
+      runForMillis(1);
+    }
+    delayApply(holder, 60);
+    callDirectly(holder, new Request.RenewSnapshot(1, SECONDS.toNanos(600), true));
+    runForMillis(10_000);
+
+    heal();
+    runForMillis(10_000);
+
+    for (int index : List.of(0, 1, 2, 4)) {
+      assertThat(getReplica(1, index).findStatus().retainedSnapshots()).isEmpty();
+    }
+  }
+
+  private void retainExportCut(HostedReplica holder) {
+    long position = runUntilSuccessful("a", planWrite(Y)).getPosition();
+    callDirectly(
+        holder,
+        new Request.RetainSnapshot(
+            new Request.ReadOptions(position, Cluster.MAX_STALENESS_NANOS, SECONDS.toNanos(1)),
+            RetentionOptions.createForExport(1, "test", SECONDS.toNanos(600), 1 << 30),
+            true));
+    assertThat(callDirectly(holder, SCAN_CUT)).isInstanceOf(Reply.Rows.class);
+  }
+
   private void recoverFromBackups() {
+    forceRecoveryFromBackups();
+    runForMillis(5000);
+    assertThat(cluster.findPrimary(1)).isNotNull();
+  }
+
+  private void forceRecoveryFromBackups() {
     cluster.getNodes(1).forEach(Member::losePower);
     for (int index = 0; index < 3; index++) {
       SimulatedNode node = getNode(1, index);
@@ -92,8 +144,6 @@ final class ForcedRecoveryScenarioTest extends Scenario {
     cluster
         .getReplicas(1)
         .forEach(replica -> replica.execute(node -> node.acceptDataLoss(EntryId.NONE)));
-    runForMillis(5000);
-    assertThat(cluster.findPrimary(1)).isNotNull();
   }
 
   /** Blocks all traffic between the replicas of two shards. */

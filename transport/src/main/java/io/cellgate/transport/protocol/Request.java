@@ -224,6 +224,7 @@ public sealed interface Request extends Message {
       RetentionOptions terms,
       long position,
       long logIndex,
+      long recoveryEpoch,
       long remainingLeaseNanos,
       String sourceId)
       implements ForRetainedSnapshot {
@@ -232,14 +233,15 @@ public sealed interface Request extends Message {
     @Override
     public void writeTo(ByteWriter writer) {
       terms.writeTo(writer.writeByte(TAG));
-      writer.writeLong(position).writeVarLong(logIndex).writeVarLong(remainingLeaseNanos);
-      writer.writeString(sourceId);
+      writer.writeLong(position).writeVarLong(logIndex).writeVarLong(recoveryEpoch);
+      writer.writeVarLong(remainingLeaseNanos).writeString(sourceId);
     }
 
     private static OfferSnapshot readFields(ByteReader reader) {
       return new OfferSnapshot(
           RetentionOptions.readFrom(reader),
           reader.readLong(),
+          reader.readVarLong(),
           reader.readVarLong(),
           reader.readVarLong(),
           reader.readString());
