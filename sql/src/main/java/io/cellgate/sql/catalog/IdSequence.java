@@ -1,5 +1,6 @@
 package io.cellgate.sql.catalog;
 
+import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.shard.Cluster;
@@ -222,8 +223,18 @@ final class IdSequence {
           action.run();
         },
         error -> {
-          finishTransaction()
-              .forEach(waiter -> waiter.loop().execute(() -> waiter.callback().onFailure(error)));
+          for (Request waiter : finishTransaction()) {
+            // The transaction guarded only the table version of its own request.
+            boolean needsOwnAttempt =
+                error.hasCode(ClusterError.SCHEMA_CHANGED)
+                    && waiter.table().version() > request.table().version();
+            waiter
+                .loop()
+                .execute(
+                    needsOwnAttempt
+                        ? () -> serve(waiter)
+                        : () -> waiter.callback().onFailure(error));
+          }
           request.callback().onFailure(error);
         });
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cellgate.core.auth.PasswordHash;
+import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.shard.Cluster;
@@ -15,6 +16,7 @@ import io.cellgate.sql.catalog.AutoIncrementAllocator;
 import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.CatalogCache;
 import io.cellgate.sql.catalog.CatalogPrograms;
+import io.cellgate.sql.catalog.StatementIds;
 import io.cellgate.sql.program.PageLimits;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.testing.MemoryCluster;
@@ -163,6 +165,22 @@ class SharedCatalogTest {
     assertThat(firstValues)
         .containsExactlyInAnyOrderElementsOf(
             IntStream.range(0, 100).mapToObj(request -> 1 + 50L * request).toList());
+  }
+
+  @Test
+  void waiterWithCurrentTableVersionOutlastsOutdatedReservation() {
+    TableDefinition table = createAutoIncrementTable("BIGINT");
+    StatementIds outdated = otherAllocator.beginStatement(database.cluster, database.loop, table);
+    database.run("ALTER TABLE t ADD COLUMN added INT");
+    StatementIds current =
+        otherAllocator.beginStatement(
+            database.cluster, database.loop, refreshOtherCache().findTable("app", "t"));
+    List<DatabaseException> errors = new ArrayList<>();
+
+    outdated.allocate(1, Callback.of(_ -> Assertions.fail(), errors::add));
+
+    assertThat(this.<Long>waitForResult(callback -> current.allocate(1, callback))).isEqualTo(1);
+    assertThat(errors).singleElement().matches(error -> error.hasCode(ClusterError.SCHEMA_CHANGED));
   }
 
   @Test
