@@ -222,8 +222,7 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
   public void onFailure(DatabaseException failure) {
     boolean isFromRouter = execution == null || !execution.hasSentRequests();
     execution = null;
-    DatabaseException error =
-        interruption != null && failure.hasCode(ClusterError.INTERRUPTED) ? interruption : failure;
+    DatabaseException error = translateFailure(failure);
     boolean isRestartable =
         usesShards && transaction.failStatement(error, hasSentRows, isSessionClosed);
     if (usesShards && !isRestartable && CatalogChecks.isStatementError(error)) {
@@ -254,6 +253,20 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
     } else {
       sendError(error);
     }
+  }
+
+  private DatabaseException translateFailure(DatabaseException failure) {
+    // A plain read waits only for rows in doubt. In a transaction, 9001 would be a rollback.
+    if (failure.hasCode(ClusterError.LOCK_WAIT_TIMEOUT)
+        && !transaction.isOpen()
+        && plan != null
+        && plan.getAccess() == Plan.Access.READ) {
+      return ClusterError.NOT_FRESH.toException(
+          "Refused: a primary holds a row of the read in an undecided transaction");
+    }
+    return interruption != null && failure.hasCode(ClusterError.INTERRUPTED)
+        ? interruption
+        : failure;
   }
 
   private void startAttempt() {
