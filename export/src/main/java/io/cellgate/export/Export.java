@@ -104,6 +104,11 @@ public final class Export {
 
   private ExportJob openJob() throws IOException, InterruptedException {
     ExportJob job = directory.findJob();
+    if (job == null && directory.findManifest() != null) {
+      throw new ExportException(
+          directory.getRoot()
+              + " already holds a complete export, which cannot be checked without .work/job.json");
+    }
     if (job == null && options.workerIndex() == 0) {
       return createJob();
     }

@@ -46,6 +46,15 @@ class ExportContinuationIT {
   }
 
   @Test
+  void resumeWithoutWorkDirectoryReportsTheCompleteExport() {
+    ProcessBuilder export = createExport("--resume", "--rate", "100MB");
+    CommandResult.run(export).requireSuccess();
+    DurableFiles.deleteTree(directory.resolve(".work"));
+    assertThat(CommandResult.run(export).requireFailure())
+        .contains("already holds a complete export", "without .work");
+  }
+
+  @Test
   void exportReturnsToItsSite() throws Exception {
     Process export =
         createExport("--site", "c", "--rate", "10kB")
