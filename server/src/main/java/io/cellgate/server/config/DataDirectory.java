@@ -12,6 +12,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.nio.file.attribute.UserPrincipal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
@@ -176,9 +177,16 @@ public final class DataDirectory {
       return directory;
     }
     Path directory = getSharedRollbackRecordDirectory();
+    boolean isNew = Files.notExists(directory, LinkOption.NOFOLLOW_LINKS);
     DurableFiles.createDirectories(directory);
-    if (!Files.getOwner(directory, LinkOption.NOFOLLOW_LINKS)
-        .equals(Files.getOwner(getLockFile()))) {
+    UserPrincipal owner = Files.getOwner(getLockFile());
+    if (!Files.getOwner(directory, LinkOption.NOFOLLOW_LINKS).equals(owner)) {
+      if (isNew) {
+        // The owner could neither use nor delete it.
+        Files.delete(directory);
+        throw new CommandException(
+            "%s belongs to user %s; start the node as that user".formatted(path, owner.getName()));
+      }
       throw new CommandException(directory + " belongs to another user");
     }
     return directory;
