@@ -1,0 +1,14 @@
+# X-schema: DROP DATABASE with many tables gets 1197
+
+Verdict: breaks no promise.
+
+A model tester's lead, by reading. It is real: a DDL statement is one cross-shard transaction, and deletes five keys per table on every shard.
+On b66c7a11 with 64 shards, six nodes and heaps of 256 MiB, `DROP DATABASE` got 1197 with 1,100, 1,000 and 900 tables, and changed nothing. It succeeded with 800, after
+three `DROP TABLE` statements of 100 tables each. That scales to about 1,700 tables on 256 shards at the default heap.
+
+So every database can be dropped, in parts, as the error says. The limit on a cross-shard transaction is documented, and `sql-schema.md` now names this case.
+
+By reading, a long `DROP TABLE` or `RENAME TABLE` list meets the same limit. The catalog repair writes to each shard only what that shard lacks, and the tables whose indexes it resets. It would need
+as many lost changes on the recovered shards as the limit above times the primaries per node. That was not run.
+
+Not done: a `DROP DATABASE` in several transactions, which would no longer be atomic.
