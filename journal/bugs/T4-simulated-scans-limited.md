@@ -13,5 +13,6 @@ The limit cannot be removed yet. `bin/simulate --shards 256 --nodes-per-site 2 -
 | 5 | CREATE TABLE exceeds the seed's limit of 8,192 bytes for a cross-shard transaction | The same |
 | The other eight | Pass | Pass |
 
-No seed reported a wrong answer, but those that stop early check no history. Whether the nodes of seeds 7 and 12 spin, or only need that many events for 213 replicas, has not been examined.
+No seed reported a wrong answer, but those that stop early check no history. The node of seed 12 does not spin: its trace shows about 1,000 messages a second for each of its 213 replicas,
+while clients retry long snapshots that one full replica refuses, and each attempt reaches every shard. The limit counts a process, whatever it hosts. Seed 7 was not traced.
 The checker's samples, which were once left out of the count, no longer exist.

@@ -1,5 +1,6 @@
 package io.cellgate.router.session;
 
+import io.cellgate.core.error.DatabaseException;
 import io.cellgate.mysql.MemoryBudget;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.type.Collation;
@@ -51,7 +52,12 @@ final class Savepoints {
           "A transaction is limited to " + MAX_COUNT + " savepoints");
     }
     Savepoint savepoint = new Savepoint(name, id);
-    memoryBudget.reserve(savepoint.estimateBytes());
+    try {
+      memoryBudget.reserve(savepoint.estimateBytes());
+    } catch (DatabaseException e) {
+      // Class 40 would end the transaction, and frameworks discard the errors of SAVEPOINT.
+      throw e.withSqlState("HY000");
+    }
     if (replacedIndex >= 0) {
       removeRange(replacedIndex, replacedIndex + 1);
     }

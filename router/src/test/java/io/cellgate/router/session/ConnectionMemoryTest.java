@@ -43,6 +43,19 @@ class ConnectionMemoryTest extends SessionFixture {
   }
 
   @Test
+  void savepointWithoutMemoryKeepsItsTransaction() throws SQLException {
+    int port = startRouter(10);
+    Connection client = server.connect(port);
+    execute(client, "BEGIN", INCREMENT);
+    execute(server.connect(port), "SET @a = REPEAT('x', 99800)");
+
+    assertFails(client, "SAVEPOINT " + "s".repeat(200), 9002);
+    execute(client, INCREMENT, "COMMIT");
+
+    assertThat(queryRow(client, TOTAL)).isEqualTo("62");
+  }
+
+  @Test
   void warningsAreChargedUntilReplaced() throws SQLException {
     int port = startRouter(10);
     Connection holder = server.connect(port);
