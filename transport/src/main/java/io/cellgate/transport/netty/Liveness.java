@@ -46,6 +46,11 @@ final class Liveness {
         : Connection.LIVENESS_TIMEOUT_NANOS;
   }
 
+  /** An idle declaration does not excuse silence within a frame. */
+  boolean isFrameOverdue() {
+    return nanosSinceReceive > Connection.LIVENESS_TIMEOUT_NANOS;
+  }
+
   boolean isPeerUnresponsive() {
     return nanosSinceReceive > getTimeoutNanos();
   }

@@ -226,6 +226,9 @@ abstract sealed class NettyConnection extends ChannelInboundHandlerAdapter
       // This end has stopped reading, so the peer's silence means nothing.
       liveness.recordReceive(false);
     }
+    if (liveness.isFrameOverdue()) {
+      network.getRequestBuffers().abortStalledPeer(this);
+    }
     if (liveness.isPeerUnresponsive()) {
       abort("the peer was unresponsive for " + liveness.getTimeoutNanos() / 1_000_000 + " ms");
     } else if (!authenticated) {

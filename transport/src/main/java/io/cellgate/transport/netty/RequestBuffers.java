@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Limits the memory of the connections on which a node receives requests. Each thread of each
@@ -63,6 +64,19 @@ final class RequestBuffers {
       connection.setWaitsForMemory(false);
     }
     grantFrames();
+  }
+
+  /**
+   * If the silent {@code connection} has a reservation, closes all of its peer's connections that
+   * have or await one. Each would otherwise take its turn to block other peers until its timeout.
+   */
+  void abortStalledPeer(NettyConnection connection) {
+    if (reservedFrames.containsKey(connection)) {
+      Stream.concat(waitingFrames.keySet().stream(), reservedFrames.keySet().stream())
+          .filter(other -> other.getPeerId().equals(connection.getPeerId()))
+          .toList()
+          .forEach(other -> other.abort("the peer was unresponsive within a large request"));
+    }
   }
 
   /** A reply above the limit fits while at most half of the limit is queued. */

@@ -37,6 +37,7 @@ class RequestBuffersTest {
   private final BlockingQueue<Integer> replySizes = new LinkedBlockingQueue<>();
   private final BlockingQueue<Connection> accepted = new LinkedBlockingQueue<>();
   private final Map<String, Peer> peers = new ConcurrentHashMap<>();
+  private final InjectedLinks links = InjectedLinks.create(Duration.ofMillis(2));
   private final EventLoops loops = new EventLoops("test", 1, fatalErrors::add);
   private final NettyEventLoop loop = loops.getLoops().getFirst();
 
@@ -87,6 +88,28 @@ class RequestBuffersTest {
   }
 
   @Test
+  void unfinishedRequestsOfALostPeerTimeOutTogether() throws Exception {
+    int lostCount = 20;
+    NettyConnection healthy = openConnection("local");
+    NettyConnection marker = openConnection("remote");
+    for (int index = 0; index < lostCount; index++) {
+      NettyConnection lost = openConnection("remote");
+      byte[] header = new ByteWriter().writeInt(FRAME_BYTES).toByteArray();
+      var _ = loop.callAndWait(() -> lost.getChannel().writeAndFlush(Unpooled.wrappedBuffer(header)));
+    }
+    sendMessage(marker, 1);
+    assertThat(requestSizes.take()).isEqualTo(1);
+    links.setPartitionedSites(Set.of("b"));
+    long startNanoTime = System.nanoTime();
+
+    sendMessage(healthy, FRAME_BYTES);
+    while (requestSizes.take() != FRAME_BYTES) {
+      assertThat(System.nanoTime() - startNanoTime)
+          .isLessThan(lostCount / 2 * Connection.LIVENESS_TIMEOUT_NANOS);
+    }
+  }
+
+  @Test
   void requestsAboveTheLimitArriveOneAtATime() throws Exception {
     List<Connection> clients = new ArrayList<>();
     for (String id : List.of("local", "remote", "local")) {
@@ -133,7 +156,7 @@ class RequestBuffersTest {
 
   private Credentials createCredentials(String id) {
     return new Credentials(
-        1, id, peers, "secret".getBytes(UTF_8), null, InjectedLinks.create(Duration.ofMillis(2)));
+        1, id, peers, "secret".getBytes(UTF_8), null, links);
   }
 
   private static Connection.Handler createHandler(BlockingQueue<Integer> sizes) {
