@@ -6,6 +6,7 @@ Found by a model tester of the [limit on arriving requests](X-nodes-buffers-of-a
 
 **Cause.** A half-received request kept its reservation for the 12 s of an idle connection. Each waiting connection of the lost router then got its turn, and as long again.
 
-**Fix.** After 2 s of silence within a reserved frame, a node closes all connections of that router that have or await a reservation.
+**Fix.** After 2 s of silence within a reserved frame, or when any other connection of that router times out, a node closes all of the router's connections that have or await a reservation.
+Requests of up to 1/512 of the heap have a budget of their own, and do not queue behind larger ones.
 
-**Cost.** Other routers' connections with a large request can still wait those 2 s, or behind a router that is slow and alive.
+**Cost.** That budget is another 1/32 of the heap. A connection with a larger request can still wait 2 s for each lost router, until their idle connections time out after 12 s, or behind a router that is slow and alive.

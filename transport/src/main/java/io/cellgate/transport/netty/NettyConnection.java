@@ -226,8 +226,12 @@ abstract sealed class NettyConnection extends ChannelInboundHandlerAdapter
       // This end has stopped reading, so the peer's silence means nothing.
       liveness.recordReceive(false);
     }
-    if (liveness.isFrameOverdue()) {
-      network.getRequestBuffers().abortStalledPeer(this);
+    RequestBuffers buffers = network.getRequestBuffers();
+    // Any connection's timeout counts, since those that wait for memory cannot detect silence.
+    if (authenticated
+        && (liveness.isPeerUnresponsive()
+            || (liveness.isFrameOverdue() && buffers.hasReservation(this)))) {
+      buffers.abortFramesOf(getPeerId());
     }
     if (liveness.isPeerUnresponsive()) {
       abort("the peer was unresponsive for " + liveness.getTimeoutNanos() / 1_000_000 + " ms");

@@ -1,5 +1,7 @@
 package io.cellgate.transport.netty;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -17,13 +19,18 @@ final class RequestBuffers {
   /** Each connection can receive a frame of this size without a reservation. */
   private static final int MAX_UNRESERVED_FRAME_BYTES = 64 << 10;
 
+  /** Frames up to this fraction of the limit have half as much again, and queue only beyond it. */
+  private static final int MEDIUM_FRAME_DIVISOR = 32;
+
   private static final int MIN_LINK_BYTES = 128 << 10;
 
   private final long limitBytes;
   private final Set<NettyConnection> connections = new HashSet<>();
   private final Map<NettyConnection, Integer> reservedFrames = new HashMap<>();
   private final SequencedMap<NettyConnection, Integer> waitingFrames = new LinkedHashMap<>();
+  private final Map<NettyConnection, Integer> mediumFrames = new HashMap<>();
   private long reservedBytes;
+  private long mediumBytes;
 
   RequestBuffers(long limitBytes) {
     this.limitBytes = limitBytes;
@@ -44,8 +51,15 @@ final class RequestBuffers {
    */
   boolean tryReserveFrame(NettyConnection connection, int frameBytes) {
     if (frameBytes <= MAX_UNRESERVED_FRAME_BYTES
-        || reservedFrames.containsKey(connection)
+        || hasReservation(connection)
         || !connections.contains(connection)) {
+      return true;
+    }
+    if (frameBytes <= limitBytes / MEDIUM_FRAME_DIVISOR
+        && mediumBytes + frameBytes <= limitBytes / 2
+        && !waitingFrames.containsKey(connection)) {
+      mediumFrames.put(connection, frameBytes);
+      mediumBytes += frameBytes;
       return true;
     }
     waitingFrames.putIfAbsent(connection, frameBytes);
@@ -57,6 +71,7 @@ final class RequestBuffers {
 
   /** Ends the reservation of {@code connection}, or its wait for one. */
   void releaseFrame(NettyConnection connection) {
+    mediumBytes -= requireNonNullElse(mediumFrames.remove(connection), 0);
     Integer frameBytes = reservedFrames.remove(connection);
     if (frameBytes != null) {
       reservedBytes -= frameBytes;
@@ -66,17 +81,20 @@ final class RequestBuffers {
     grantFrames();
   }
 
+  boolean hasReservation(NettyConnection connection) {
+    return reservedFrames.containsKey(connection) || mediumFrames.containsKey(connection);
+  }
+
   /**
-   * If the silent {@code connection} has a reservation, closes all of its peer's connections that
-   * have or await one. Each would otherwise take its turn to block other peers until its timeout.
+   * Closes the connections of the silent {@code peerId} that have or await a reservation. Each would
+   * otherwise take its turn to block other peers until its own timeout.
    */
-  void abortStalledPeer(NettyConnection connection) {
-    if (reservedFrames.containsKey(connection)) {
-      Stream.concat(waitingFrames.keySet().stream(), reservedFrames.keySet().stream())
-          .filter(other -> other.getPeerId().equals(connection.getPeerId()))
-          .toList()
-          .forEach(other -> other.abort("the peer was unresponsive within a large request"));
-    }
+  void abortFramesOf(String peerId) {
+    Stream.of(waitingFrames, reservedFrames, mediumFrames)
+        .flatMap(frames -> frames.keySet().stream())
+        .filter(connection -> connection.getPeerId().equals(peerId))
+        .toList()
+        .forEach(connection -> connection.abort("the peer was unresponsive within a large request"));
   }
 
   /** A reply above the limit fits while at most half of the limit is queued. */

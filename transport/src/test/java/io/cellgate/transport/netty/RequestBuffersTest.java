@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Timeout;
 class RequestBuffersTest {
   private static final int LIMIT_BYTES = 32 << 20;
   private static final int FRAME_BYTES = 24 << 20;
+  private static final int MEDIUM_FRAME_BYTES = 500_000;
   private static final int CLOSED = -1;
 
   private final BlockingQueue<Throwable> fatalErrors = new LinkedBlockingQueue<>();
@@ -78,9 +79,11 @@ class RequestBuffersTest {
     assertThat(requestSizes.take()).isEqualTo(1);
 
     sendMessage(waiting, FRAME_BYTES);
-    sendMessage(small, 2);
-    assertThat(requestSizes.take()).isEqualTo(2);
+    sendMessage(small, MEDIUM_FRAME_BYTES);
+    assertThat(requestSizes.take()).isEqualTo(MEDIUM_FRAME_BYTES);
     assertThat(requestSizes.poll(2 * Connection.LIVENESS_TIMEOUT_NANOS, NANOSECONDS)).isNull();
+    sendMessage(small, MEDIUM_FRAME_BYTES);
+    assertThat(requestSizes.take()).isEqualTo(MEDIUM_FRAME_BYTES);
 
     loop.execute(slow::close);
     assertThat(List.of(requestSizes.take(), requestSizes.take()))
