@@ -10,3 +10,5 @@ Found by a model tester of the [limit on arriving requests](X-nodes-buffers-of-a
 Requests of up to 1/512 of the heap have a budget of their own, and do not queue behind larger ones.
 
 **Cost.** That budget is another 1/32 of the heap. A connection with a larger request can still wait 2 s for each lost router, until their idle connections time out after 12 s, or behind a router that is slow and alive.
+
+The tester's script then showed at most 1.2 s for small writes and 5.3 s for writes of 100 kB, in three runs.

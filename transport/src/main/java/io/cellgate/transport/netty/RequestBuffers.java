@@ -86,15 +86,16 @@ final class RequestBuffers {
   }
 
   /**
-   * Closes the connections of the silent {@code peerId} that have or await a reservation. Each would
-   * otherwise take its turn to block other peers until its own timeout.
+   * Closes the connections of the silent {@code peerId} that have or await a reservation. Each
+   * would otherwise take its turn to block other peers until its own timeout.
    */
   void abortFramesOf(String peerId) {
     Stream.of(waitingFrames, reservedFrames, mediumFrames)
         .flatMap(frames -> frames.keySet().stream())
         .filter(connection -> connection.getPeerId().equals(peerId))
         .toList()
-        .forEach(connection -> connection.abort("the peer was unresponsive within a large request"));
+        .forEach(
+            connection -> connection.abort("the peer was unresponsive within a large request"));
   }
 
   /** A reply above the limit fits while at most half of the limit is queued. */

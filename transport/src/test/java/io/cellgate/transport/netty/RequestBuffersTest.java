@@ -98,7 +98,8 @@ class RequestBuffersTest {
     for (int index = 0; index < lostCount; index++) {
       NettyConnection lost = openConnection("remote");
       byte[] header = new ByteWriter().writeInt(FRAME_BYTES).toByteArray();
-      var _ = loop.callAndWait(() -> lost.getChannel().writeAndFlush(Unpooled.wrappedBuffer(header)));
+      var _ =
+          loop.callAndWait(() -> lost.getChannel().writeAndFlush(Unpooled.wrappedBuffer(header)));
     }
     sendMessage(marker, 1);
     assertThat(requestSizes.take()).isEqualTo(1);
@@ -158,8 +159,7 @@ class RequestBuffersTest {
   }
 
   private Credentials createCredentials(String id) {
-    return new Credentials(
-        1, id, peers, "secret".getBytes(UTF_8), null, links);
+    return new Credentials(1, id, peers, "secret".getBytes(UTF_8), null, links);
   }
 
   private static Connection.Handler createHandler(BlockingQueue<Integer> sizes) {
