@@ -3,6 +3,7 @@ package io.cellgate.node.primary;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.cellgate.node.service.ReplicaScope;
+import io.cellgate.replication.consensus.RateLimiter;
 import io.cellgate.transport.protocol.TransactionId;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -35,6 +36,12 @@ final class WideStepLimit {
 
   /** Returns whether the step may follow its {@code edgeCount} edges now. */
   boolean tryAcquire(Key key, int edgeCount) {
+    // A probe needs all steps of its cycle at once, which permits alone would rarely give it.
+    RateLimiter edgeRate = loop.getBudgets().wideProbeEdgeRate();
+    if (edgeRate.hasCapacity(loop.nanoTime())) {
+      edgeRate.consume(edgeCount);
+      return true;
+    }
     if (!permittedKeys.contains(key) && queuedKeys.size() < MAX_KEY_COUNT && queuedKeys.add(key)) {
       loop.acquirePermit(
           loop.getBudgets().wideProbeSteps(),

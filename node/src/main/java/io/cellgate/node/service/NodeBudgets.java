@@ -20,6 +20,7 @@ import io.cellgate.replication.consensus.RateLimiter;
  *     that it never waits for one
  * @param stateImports replicas that receive their shard's whole state
  * @param wideProbeSteps deadlock probes that pass from one waiter to many holders
+ * @param wideProbeEdgeRate the edges of such steps that need no permit
  * @param mediumWriteRate the writes of medium transactions that overtake waiting bulk writes
  * @param stateSendRate the bytes of the states that this node sends
  */
@@ -40,6 +41,7 @@ public record NodeBudgets(
     ConcurrencyLimit snapshotCopies,
     ConcurrencyLimit stateImports,
     ConcurrencyLimit wideProbeSteps,
+    RateLimiter wideProbeEdgeRate,
     RateLimiter mediumWriteRate,
     RateLimiter stateSendRate) {
   private static final long MAX_UNFLUSHED_LOG_BYTES = 256 << 20;
@@ -49,6 +51,7 @@ public record NodeBudgets(
   private static final int MAX_SNAPSHOT_SCANS = 8;
   private static final int MAX_SNAPSHOT_COPIES = 8;
   private static final int MAX_STATE_IMPORTS = 8;
+  private static final long WIDE_PROBE_EDGES_PER_SECOND = 25_000;
   private static final long STATE_SEND_BYTES_PER_SECOND = 64 << 20;
 
   /** Over the 7 s of history, that rate takes about a tenth of its budget. */
@@ -74,6 +77,7 @@ public record NodeBudgets(
         new ConcurrencyLimit(MAX_SNAPSHOT_COPIES),
         new ConcurrencyLimit(MAX_STATE_IMPORTS),
         new ConcurrencyLimit(1),
+        new RateLimiter(WIDE_PROBE_EDGES_PER_SECOND, nanoTime),
         new RateLimiter(memoryBytes / MEDIUM_WRITE_FILL_SECONDS, nanoTime),
         new RateLimiter(STATE_SEND_BYTES_PER_SECOND, nanoTime));
   }
