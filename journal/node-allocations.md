@@ -31,7 +31,7 @@ B is an eighth of the heap. A replica's part of a shared budget follows the rule
 | Smaller requests and replies | About 2 MiB for each connection, and 16,384 connections | Reads wait; connections are refused |
 | Messages between replicas | One arriving and about 1 MiB and one message queued, for each peer. Not charged | The sender waits |
 | Probe steps that wait for a permit | 16,384 small keys for each primary. Not charged | The probe is repeated |
-| Visits of deadlock probes | The steps of the last 2 s; 50,000 a second to many holders. Not charged | |
+| Visits of deadlock probes | The steps of the last 2 s; 75,000 a second to many holders. Not charged | |
 | Writes of `ExecuteAndPrepare` between pages | Those that began in the last three iterations of the loop, each within one transaction's limit. Charged at the PREPARE | |
 | Growth of open transactions | What the loop allocates between two maintenance runs, 80 to 150 ms. Charged then | |
 | Cross-shard outcomes and fences | The commits of about 25 s, [also with a shard down](outcome-collection.md). Not charged | |
