@@ -67,6 +67,14 @@ public final class ShardLinks {
     return primary == null || primary.isBackingOff() || isLost ? null : primary;
   }
 
+  /** Returns false if reports are only late, as after a pause of this router. */
+  public boolean hasLostPrimary() {
+    ShardRoute route = monitor.getRoute(shard);
+    return route.primaryIndex() < 0
+        && (monitor.isStalled(shard)
+            || route.replicas().stream().allMatch(ShardRoute.Replica.UNUSABLE::equals));
+  }
+
   Rank getRank(int replicaIndex, long position) {
     return monitor.getRoute(shard).getRank(replicaIndex, position);
   }

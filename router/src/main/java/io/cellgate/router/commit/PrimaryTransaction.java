@@ -183,7 +183,7 @@ public final class PrimaryTransaction implements Transaction {
   private void commitWrites(Callback<Long> callback) {
     List<Participant> voters = getLockHolders();
     for (Participant voter : voters) {
-      if (voters.size() > 1 && client.getLinks(voter.shard).findPrimary() == null) {
+      if (voters.size() > 1 && client.getLinks(voter.shard).hasLostPrimary()) {
         // The other shards would keep their PREPAREs, with locks and memory, until it returns.
         abort(PrimaryCall.createLostPrimaryError(voter.shard));
         callback.onFailure(client.recordFailure(getAbortCause()));

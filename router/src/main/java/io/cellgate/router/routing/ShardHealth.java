@@ -33,6 +33,9 @@ final class ShardHealth {
   /** A stall that lasts longer is no ordinary election. */
   private static final long MAX_FAILOVER_STALL_NANOS = MILLISECONDS.toNanos(1500);
 
+  /** Two of the intervals at which a running node reports. */
+  private static final long LIVE_PRIMARY_REPORT_AGE_NANOS = MILLISECONDS.toNanos(100);
+
   private static final class ReplicaState {
     final boolean local;
     ReplicaReport report = ReplicaReport.DOWN;
@@ -122,11 +125,13 @@ final class ShardHealth {
 
   /**
    * Returns whether the shard seems to have lost its primary recently. Unlike {@link #isStalled},
-   * this waits for no further report, since a wrong guess only delays acknowledgements.
+   * this waits for no further report, since a wrong guess only delays acknowledgements. A shard
+   * whose primary still reports is only slow, and can stall again after every entry.
    */
   boolean isInFailover(long now) {
     long stallNanos = now - lastAdvanceNanoTime;
-    return stallNanos >= FAILOVER_STALL_NANOS && stallNanos < MAX_FAILOVER_STALL_NANOS;
+    return stallNanos >= FAILOVER_STALL_NANOS && stallNanos < MAX_FAILOVER_STALL_NANOS
+        && replicas.stream().noneMatch(replica -> replica.isReportedPrimary && now - replica.reportNanoTime < LIVE_PRIMARY_REPORT_AGE_NANOS);
   }
 
   /** Updates {@link #isStalled}. */

@@ -5,7 +5,12 @@ import static io.cellgate.simulation.scenario.ScriptedTransaction.COMMITTED;
 import static io.cellgate.simulation.workload.CounterProgram.Action.PUT_LARGE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.node.NodeLimits;
+import io.cellgate.simulation.cluster.Member;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import io.cellgate.simulation.cluster.ClusterConfig;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -50,6 +55,22 @@ final class OverduePrepareScenarioTest extends Scenario {
 
     assertThat(transaction.commit()).isEqualTo("error 1213");
     assertThat(writeValues(0, 1).commit()).isEqualTo(COMMITTED);
+  }
+
+  /** This is also the state of a router just after its own pause. */
+  @Test
+  void commitSucceedsWhileItsRouterHasNoRecentReport() {
+    ScriptedTransaction transaction = writeValues(0, 2);
+    List<Cancellable> reportPauses =
+        Stream.concat(cluster.getNodes().stream(), Stream.of(getRouter("b"), getRouter("c")))
+            .map(Member::pause)
+            .toList();
+    runForMillis(450);
+    transaction.startCommit();
+    runForMillis(1);
+    reportPauses.forEach(Cancellable::cancel);
+
+    assertThat(transaction.await()).isEqualTo(COMMITTED);
   }
 
   private ScriptedTransaction writeValues(int index, int otherShard) {

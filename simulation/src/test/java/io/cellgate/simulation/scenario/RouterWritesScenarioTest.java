@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.simulation.runtime.Machine;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.router.routing.ClusterMonitor;
@@ -191,6 +192,23 @@ final class RouterWritesScenarioTest extends Scenario {
     simulation.waitForSessions();
     assertThat(write.getError()).isNull();
     assertThat(countSeenWrites(run("c", planRead(Mode.CUT, X, Y)))).containsExactly(2, 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {450, 1000})
+  @OneReplicaPerNode
+  void primaryWithASlowDiskDelaysNoCommitOfAnotherShard(int latencyMillis) {
+    Machine machine = getNode(1, 0).getMachine();
+    long originalNanos = machine.getDiskLatencyNanos();
+    machine.setDiskLatencyNanos(MILLISECONDS.toNanos(latencyMillis));
+    addFault(() -> machine.setDiskLatencyNanos(originalNanos));
+
+    for (int round = 0; round < 100; round++) {
+      if (round % 10 == 0) {
+        start("b", planWrite(Y));
+      }
+      assertThat(getDurationMillis(run("a", planWrite(X)))).isLessThan(150);
+    }
   }
 
   @Test
