@@ -7,7 +7,7 @@ Found while running `verify` on 256 shards, and also present in 8202c94. With no
 **Cause.** Only an acknowledged write ends an outage, and a write that finds no connection counts for every shard. The busy groups have 672 lists, which are drawn unevenly, so many of 256 shards got no write for minutes.
 The run also took two minutes to start: 4,096 `EXPLAIN` statements ran one after another, each with a round trip to another site.
 
-**Fix.** More clients append to each shard in turn, about every 5 s. The checker is unchanged. The statements run on 12 connections.
+**Fix.** More clients append to each shard in turn, about every 5 s. The checks are unchanged. These appends have their own kind, in history format 4: a model tester saw that, as ordinary writes, they diluted the measure of availability. The statements run on 12 connections.
 
 **Wrong guess.** `read_mode = 'primary'` was not the cause of the round trips: `EXPLAIN` checks the catalog in every mode.
 

@@ -130,8 +130,12 @@ final class ShardHealth {
    */
   boolean isInFailover(long now) {
     long stallNanos = now - lastAdvanceNanoTime;
-    return stallNanos >= FAILOVER_STALL_NANOS && stallNanos < MAX_FAILOVER_STALL_NANOS
-        && replicas.stream().noneMatch(replica -> replica.isReportedPrimary && now - replica.reportNanoTime < LIVE_PRIMARY_REPORT_AGE_NANOS);
+    return stallNanos >= FAILOVER_STALL_NANOS
+        && stallNanos < MAX_FAILOVER_STALL_NANOS
+        && replicas.stream()
+            .noneMatch(replica ->
+                replica.isReportedPrimary
+                    && now - replica.reportNanoTime < LIVE_PRIMARY_REPORT_AGE_NANOS);
   }
 
   /** Updates {@link #isStalled}. */

@@ -7,11 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.node.NodeLimits;
+import io.cellgate.simulation.cluster.ClusterConfig;
 import io.cellgate.simulation.cluster.Member;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import io.cellgate.simulation.cluster.ClusterConfig;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

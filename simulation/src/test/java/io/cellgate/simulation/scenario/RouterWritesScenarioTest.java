@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cellgate.simulation.runtime.Machine;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.router.routing.ClusterMonitor;

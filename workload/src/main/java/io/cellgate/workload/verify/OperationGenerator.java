@@ -59,10 +59,10 @@ final class OperationGenerator {
     session.runOperation(kind, () -> runReads(kind, groupId));
   }
 
-  void runAppend(Step.Row append) throws InterruptedException {
+  void runSweepAppend(Step.Row append) throws InterruptedException {
     List<Step.Row> appends = List.of(append);
     session.runOperation(
-        Operation.Kind.AUTOCOMMIT_WRITE,
+        Operation.Kind.SHARD_SWEEP,
         () -> {
           session.appendAndCommit(table.formatAppend(appends), appends);
           return true;

@@ -171,8 +171,8 @@ public final class Verification {
     double rate = (double) target.shardCount() / SWEEP_INTERVAL.toSeconds() / routerCount;
     ClientOperation operation =
         (client, intendedNanos) -> {
-          if (client.prepareOperation(recording, AUTOCOMMIT_WRITE, intendedNanos)) {
-            client.generator().runAppend(sweep.createNextAppend());
+          if (client.prepareOperation(recording, Operation.Kind.SHARD_SWEEP, intendedNanos)) {
+            client.generator().runSweepAppend(sweep.createNextAppend());
           }
         };
     return IntStream.range(0, routerCount)

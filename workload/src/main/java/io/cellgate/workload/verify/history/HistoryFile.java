@@ -29,7 +29,11 @@ import java.util.zip.ZipException;
 
 /** A history on disk: gzip-compressed JSON lines, with a versioned header first. Thread-safe. */
 public final class HistoryFile implements AutoCloseable {
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
+
+  /** Version 4 only adds a kind of operation. */
+  private static final int MIN_FORMAT_VERSION = 3;
+
   private static final int BUFFER_BYTES = 1 << 16;
   private static final ObjectMapper MAPPER =
       JsonMapper.builder()
@@ -85,8 +89,11 @@ public final class HistoryFile implements AutoCloseable {
             new BufferedReader(
                 new InputStreamReader(new GZIPInputStream(input, BUFFER_BYTES), UTF_8))) {
       JsonNode firstLine = MAPPER.readTree(Objects.requireNonNullElse(reader.readLine(), ""));
-      if (firstLine.path("format_version").asInt() != FORMAT_VERSION) {
-        throw new IOException(file + " is not a history with format_version " + FORMAT_VERSION);
+      int version = firstLine.path("format_version").asInt();
+      if (version < MIN_FORMAT_VERSION || version > FORMAT_VERSION) {
+        throw new IOException(
+            "%s is not a history with format_version %d to %d"
+                .formatted(file, MIN_FORMAT_VERSION, FORMAT_VERSION));
       }
       History history =
           new History(

@@ -38,6 +38,8 @@ public record Operation(
     PRIMARY_READ,
     AUTOCOMMIT_WRITE,
     WRITE_TRANSACTION,
+    /** An autocommit append that measures a shard's outage, and counts for no availability. */
+    SHARD_SWEEP,
     /** Builds a new secondary index, then drops the old one. */
     INDEX_REBUILD,
     /** A read of every list by {@code cellgate export}, which uses no router. */
@@ -48,7 +50,7 @@ public record Operation(
     FINAL_PRIMARY_READ;
 
     public boolean isWrite() {
-      return this == AUTOCOMMIT_WRITE || this == WRITE_TRANSACTION;
+      return this == AUTOCOMMIT_WRITE || this == WRITE_TRANSACTION || this == SHARD_SWEEP;
     }
 
     /** Returns whether it must see every write that was acknowledged before it began. */
