@@ -116,6 +116,32 @@ class StatementCutIT extends AbstractTransactionIT {
     assertThat(await(update)).isEqualTo("1");
   }
 
+  @Test
+  void updateOfSeveralPagesWaitsBehindAnotherThatRepeatsItsPage() throws Exception {
+    first.execute(
+        "CREATE TABLE items (owner INT, id BIGINT, flag INT, n INT, PRIMARY KEY (owner, id))",
+        LongStream.range(0, 6000)
+            .mapToObj("(1, %d, 0, 0)"::formatted)
+            .collect(Collectors.joining(",", "INSERT INTO items VALUES ", "")));
+    first.execute(
+        "UPDATE items SET flag = 1 WHERE id = 0", "UPDATE items SET flag = 2 WHERE id = 5999");
+    third.execute("BEGIN", "UPDATE items SET flag = 1 WHERE owner = 1 AND id = 500");
+    first.begin(READ_COMMITTED);
+    first.execute("UPDATE t SET v = 1 WHERE id = 10");
+    second.begin(READ_COMMITTED);
+    second.execute("UPDATE t SET v = 1 WHERE id = 20");
+    Future<String> firstUpdate =
+        first.startBlocked("UPDATE items SET n = 1 WHERE flag = 1 AND owner = 1");
+    waitUntilLocked("owner = 1 AND id = 499");
+    Future<String> secondUpdate =
+        second.startBlocked("UPDATE items SET n = 1 WHERE flag = 2 AND owner = 1");
+    third.execute("COMMIT");
+
+    assertThat(await(firstUpdate)).isEqualTo("2");
+    first.execute("COMMIT");
+    assertThat(await(secondUpdate)).isEqualTo("1");
+  }
+
   private void assertUpdatePasses(String statement) throws SQLException {
     List<Long> ids = listIds(0, 6000);
     createItems(ids.subList(1, ids.size()));
@@ -210,9 +236,13 @@ class StatementCutIT extends AbstractTransactionIT {
   }
 
   private void waitUntilLocked(long id) throws SQLException {
+    waitUntilLocked("id = " + id);
+  }
+
+  private void waitUntilLocked(String condition) throws SQLException {
     try (Client probe = connect("a")) {
-      String query = "SELECT n FROM items WHERE id = " + id + " FOR UPDATE NOWAIT";
-      Waiting.waitUntil("a lock on row " + id, () -> probe.run(query).equals("error 3572"));
+      String query = "SELECT n FROM items WHERE " + condition + " FOR UPDATE NOWAIT";
+      Waiting.waitUntil("a lock on " + condition, () -> probe.run(query).equals("error 3572"));
     }
   }
 

@@ -194,6 +194,10 @@ final class CurrentReader implements LockingReader {
    * anyway, and has discarded the writes of the page that it repeats.
    */
   private boolean canBlockRewrite(OpenTransaction holder, byte[] key) {
+    if (holder.statement.locksRanges() && locks.hasRangeLock(key, holder.owner)) {
+      // That scan is ahead of this one, and asks for the key again if it repeats its page.
+      return false;
+    }
     return holder.writes.containsKey(key)
         || (holder.running != null
             && holder.statement.locksRanges()

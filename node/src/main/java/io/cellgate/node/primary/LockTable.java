@@ -99,6 +99,11 @@ final class LockTable {
         || ranges.isHeld(owner, new RangeLock(KeyRange.ofKey(key), LockMode.GAP));
   }
 
+  /** Returns whether a range lock of {@code owner} covers the row {@code key}, not only its gap. */
+  boolean hasRangeLock(byte[] key, LockOwner owner) {
+    return ranges.isHeld(owner, new RangeLock(KeyRange.ofKey(key), LockMode.SHARED));
+  }
+
   boolean hasKeyLock(byte[] key, LockOwner owner) {
     return hasExclusiveLock(key, owner)
         || sharedHolders.getOrDefault(key, Set.of()).contains(owner);
