@@ -107,6 +107,10 @@ final class RouterWritesScenarioTest extends Scenario {
     partition.cancel();
 
     assertThat(countSeenWrites(run("a", planRead(Mode.CUT, X)))).containsExactly(1);
+    // That was a strong read. Later ones rely on the start cut.
+    runForMillis(200);
+    assertThat(getMonitor("a").getRecentWrites().hasStartCut()).isTrue();
+    assertThat(countSeenWrites(run("a", planRead(Mode.CUT, X)))).containsExactly(1);
   }
 
   @Test
