@@ -19,6 +19,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A locking statement reads one cut, which has all that the previous holders committed. */
 class StatementCutIT extends AbstractTransactionIT {
+  private static final String ONLY_LOCKED_REASON =
+      "F24: a statement of several pages waits for a row that is locked and not yet written";
+
   @ParameterizedTest
   @ValueSource(strings = {"t.id = 10", "t.id < 15"})
   void unlockedTableIsReadAfterTheLockWait(String condition) throws Exception {
@@ -91,12 +94,21 @@ class StatementCutIT extends AbstractTransactionIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "F24: a statement of several pages waits for a row that is locked and not yet written",
-      withExceptions = AssertionError.class)
+  @ExpectedToFail(value = ONLY_LOCKED_REASON, withExceptions = AssertionError.class)
   void updateOfSeveralPagesPassesARowThatIsOnlyLocked() throws Exception {
     assertUpdatePasses("SELECT n FROM items WHERE id = %2$d FOR UPDATE");
+  }
+
+  @Test
+  @ExpectedToFail(value = ONLY_LOCKED_REASON, withExceptions = AssertionError.class)
+  void updateOfSeveralPagesPassesARangeThatIsOnlyLocked() throws Exception {
+    assertUpdatePasses("SELECT n FROM items WHERE id < %2$d + 100 FOR UPDATE");
+  }
+
+  @Test
+  @ExpectedToFail(value = ONLY_LOCKED_REASON, withExceptions = AssertionError.class)
+  void updateOfSeveralPagesPassesARowThatIsOnlyLockedForShare() throws Exception {
+    assertUpdatePasses("SELECT n FROM items WHERE id = %2$d FOR SHARE");
   }
 
   @Test

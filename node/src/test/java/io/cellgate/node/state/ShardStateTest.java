@@ -3,6 +3,7 @@ package io.cellgate.node.state;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.node.service.MemoryBudget;
 import io.cellgate.replication.LogEntry;
@@ -12,12 +13,14 @@ import io.cellgate.storage.RowCache;
 import io.cellgate.storage.Write;
 import io.cellgate.transport.protocol.Reply.Outcome;
 import io.cellgate.transport.protocol.TransactionId;
+import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ShardStateTest {
   private static final byte[] KEY = {1};
@@ -224,6 +227,24 @@ class ShardStateTest {
     assertThat(state.getOutcomes().mayBeExpired(new TransactionId(9, 1), false)).isTrue();
     assertThat(state.findOutcome(new TransactionId(19, 1))).isNotNull();
     assertThat(memory.getUsedBytes()).isBetween(2000L, 2500L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "C19: a large command is decoded in one task of the event loop",
+      withExceptions = AssertionError.class)
+  void eachStepOfALargeCommitDoesABoundedPartOfTheWork() {
+    List<Write> writes =
+        IntStream.range(0, 100_000)
+            .mapToObj(id -> new Write(new ByteWriter().writeInt(id).toByteArray(), new byte[100]))
+            .toList();
+    var commit = new Command.Commit(ID, new Command.WriteSet(writes, List.of()), new byte[0]);
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    for (byte[] payload : Fragments.split(commit, 256 << 10)) {
+      long startBytes = threads.getCurrentThreadAllocatedBytes();
+      applyPayload(state.getClosedPosition() + 1, payload);
+      assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(4 << 20);
+    }
   }
 
   private void applyCommand(long position, Command command) {

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Shard 2 loses its quorum under open transactions, whose PREPAREs on shard 0 then stay in doubt. A
@@ -28,7 +29,7 @@ final class OverduePrepareScenarioTest extends Scenario {
   }
 
   private static ClusterConfig createConfig() {
-    ClusterConfig config = ClusterConfig.createDefault(3);
+    ClusterConfig config = ClusterConfig.createDefault(4);
     return config.withLimits(config.replication(), NodeLimits.createDefault(34 << 20));
   }
 
@@ -71,6 +72,30 @@ final class OverduePrepareScenarioTest extends Scenario {
     reportPauses.forEach(Cancellable::cancel);
 
     assertThat(transaction.await()).isEqualTo(COMMITTED);
+  }
+
+  @Test
+  void concurrentCommitsBeforeTheOutageIsDetectedLeaveTheBudgetToHealthyShards() {
+    List<ScriptedTransaction> transactions = List.of(writeValues(0, 2), writeValues(1, 2));
+    cluster.getNodes(2).forEach(node -> node.losePower());
+    transactions.forEach(ScriptedTransaction::startCommit);
+    assertThat(transactions).map(ScriptedTransaction::await).contains("error 9004");
+
+    assertThat(writeValues(2, 1).commit()).isEqualTo(COMMITTED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "X-nodes-prepares-in-doubt: PREPAREs in doubt stay in memory, which is limited",
+      withExceptions = AssertionError.class)
+  void twoLargePreparesInDoubtLeaveTheBudgetToHealthyShards() {
+    for (int shard = 2; shard <= 3; shard++) {
+      ScriptedTransaction transaction = writeValues(shard, shard);
+      cluster.getNodes(shard).forEach(node -> node.losePower());
+      transaction.commit();
+    }
+
+    assertThat(writeValues(0, 1).commit()).isEqualTo(COMMITTED);
   }
 
   private ScriptedTransaction writeValues(int index, int otherShard) {
