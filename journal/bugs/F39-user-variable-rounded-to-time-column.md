@@ -8,4 +8,4 @@ Found by a model tester of this round's fixes. With `@t = '10:11:12.7'`, `t = @t
 
 **Fix.** A string variable has its own operator, and an expression that contains one is not rounded.
 
-**Cost.** MySQL does round the variable when it looks it up in an index. cellgate gives the result of MySQL's scan for every plan.
+**Cost.** MySQL does round the variable when it looks it up in an index. Since [F73](F73-indexed-time-beside-variable.md), cellgate does too.

@@ -15,4 +15,4 @@ For a list of the last kind cellgate gives the result of `OR`.
 
 **Failed attempt.** Text comparison for every marked operand broke `CASE t WHEN @v`, where MySQL compares times.
 
-**Cost.** A `TIME` key is no longer sought by a string variable. With a secondary index MySQL compares `t = @v` as times; cellgate gives the result of its scan. `CAST(@v AS TIME(6))` compares as times in both.
+**Cost.** A `TIME` key is sought by a string variable only where MySQL does so; this fix at first broke that lookup ([F73](F73-indexed-time-beside-variable.md)). `CAST(@v AS TIME(6))` compares as times in both.

@@ -58,6 +58,11 @@ public final class Binder {
     return coercions.toNumber(bind(node));
   }
 
+  /** Returns null unless this binder has bound {@code condition} as such an equality. */
+  public @Nullable TimeTextEquality findTimeTextEquality(BoundExpression condition) {
+    return comparisons.findTimeTextEquality(condition);
+  }
+
   /** Binds an expression whose value goes to {@link Assignment#convert} for {@code columnType}. */
   public BoundExpression bindAssignment(Expression node, SqlType columnType) {
     BoundExpression value = bindWithActualType(node, columnType);

@@ -8,9 +8,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Binds comparisons. An operand whose own order or equality is not that of the comparison is
@@ -26,6 +28,8 @@ final class ComparisonBinder {
   private final Set<BoundExpression> variableOperands =
       Collections.newSetFromMap(new IdentityHashMap<>());
 
+  private final Map<BoundExpression, TimeTextEquality> timeTextEqualities = new IdentityHashMap<>();
+
   private int repeatedNodeCount;
 
   ComparisonBinder(Coercions coercions) {
@@ -38,11 +42,23 @@ final class ComparisonBinder {
   }
 
   Call bindComparison(Operator operator, BoundExpression left, BoundExpression right) {
-    if (isTimeBesideVariable(left, right) || isTimeBesideVariable(right, left)) {
-      List<BoundExpression> strings = coercions.toStrings(List.of(left, right));
-      return convertOperands(operator, strings.getFirst(), strings.getLast());
+    boolean isTimeLeft = isTimeBesideVariable(left, right);
+    if (!isTimeLeft && !isTimeBesideVariable(right, left)) {
+      return roundTimeText(convertOperands(operator, left, right));
     }
-    return roundTimeText(convertOperands(operator, left, right));
+    List<BoundExpression> strings = coercions.toStrings(List.of(left, right));
+    Call comparison = convertOperands(operator, strings.getFirst(), strings.getLast());
+    BoundExpression text = isTimeLeft ? right : left;
+    if (operator == Operator.EQUAL
+        && (isTimeLeft ? left : right) instanceof ColumnSlot column
+        && text.isConstant()) {
+      timeTextEqualities.put(comparison, new TimeTextEquality(column, text));
+    }
+    return comparison;
+  }
+
+  @Nullable TimeTextEquality findTimeTextEquality(BoundExpression condition) {
+    return timeTextEqualities.get(condition);
   }
 
   /** MySQL compares these as text, unless {@code time} is the operand of CASE. */

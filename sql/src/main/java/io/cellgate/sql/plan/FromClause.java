@@ -8,6 +8,7 @@ import io.cellgate.sql.ast.Expression.BinaryOperator;
 import io.cellgate.sql.ast.Expression.Column;
 import io.cellgate.sql.ast.TableName;
 import io.cellgate.sql.ast.TableSource;
+import io.cellgate.sql.expression.Binder;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.Call;
 import io.cellgate.sql.expression.ColumnSlot;
@@ -40,6 +41,7 @@ final class FromClause {
   private final NavigableMap<byte[], byte[]> inlineRows = new TreeMap<>(KeyRange.KEY_ORDER);
   private final IdentityHashMap<BoundExpression, List<Integer>> slotsByExpression =
       new IdentityHashMap<>();
+  private final TimeLookups timeLookups = new TimeLookups();
   private int inlineTableCount;
   private final NameScope scope;
 
@@ -77,6 +79,17 @@ final class FromClause {
 
   void addFilter(BoundExpression condition) {
     filters.addAll(Expressions.flattenOperands(condition, Operator.AND));
+  }
+
+  /** Applies {@link TimeLookups}, as only a SELECT does. */
+  void convertTimeLookups() {
+    for (int index = 0; index < tables.size(); index++) {
+      BoundTable table = tables.get(index);
+      timeLookups.convertConjuncts(filters, table, false);
+      if (table.outer()) {
+        timeLookups.convertConjuncts(joinConditions.get(index), table, true);
+      }
+    }
   }
 
   /** Returns the conjuncts of the LEFT JOIN whose right side is table {@code tableIndex}. */
@@ -209,8 +222,11 @@ final class FromClause {
 
   private List<BoundExpression> bindConjuncts(
       Expression condition, NameScope names, String clause) {
-    return Expressions.flattenOperands(
-        binder.bindCondition(condition, names.createResolver(clause)), Operator.AND);
+    Binder clauseBinder = binder.createBinder(names.createResolver(clause));
+    List<BoundExpression> conjuncts =
+        Expressions.flattenOperands(clauseBinder.bindCondition(condition), Operator.AND);
+    timeLookups.recordConjuncts(conjuncts, clauseBinder);
+    return conjuncts;
   }
 
   private static Column qualifyName(BoundColumn column) {

@@ -72,6 +72,7 @@ final class SelectPlanner {
   }
 
   Plan createPlan() {
+    from.convertTimeLookups();
     Operation.Query query = createQuery();
     Plan.Access access =
         query.inlineRows() != null
