@@ -15,7 +15,7 @@ A second model did not accept 9 of the first 21 pairs. Which ones was not record
 |---|---|
 | Three with parameters in aggregates or a row `IN`; `SHA2(GREATEST(..))`; a rounded `CAST`; `DISTINCT` | They compared a parameter or column with a literal, or had an empty result. Rewritten, and MySQL still gives two results |
 | Nine others | Kept. MySQL 9.6 gives cellgate's result for `d < -0.05` and `TIME IN (.., NULL)` |
-| `CAST(? AS TIME)`, `HOUR(?)`, `SECOND(?)`, `JSON_VALID(?)`, and two for `id = id` | No contradiction: a parameter is no literal, and `id` is not `k`. They are open, in `OpenDifferenceIT` |
+| `CAST(? AS TIME)`, `HOUR(?)`, `SECOND(?)`, `JSON_VALID(?)`, and two for `id = id` | No contradiction: a parameter is no literal, and `id` is not `k`. They are open, in `OpenDifferenceIT`. An expected failure accepts any other result, as a model tester noted, so the pairs stay in the file to check the manual's results |
 
 ## Why those are neither copied nor refused
 

@@ -6,17 +6,45 @@ import io.cellgate.cli.harness.MySqlServer;
 import io.cellgate.cli.harness.ProtocolClient;
 import io.cellgate.cli.harness.TestCluster;
 import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.AssertionFailedError;
 
 /** Differences from MySQL 8.4.2 that remain, and in which MySQL does not contradict itself. */
 class OpenDifferenceIT {
+  private String database;
+  private ProtocolClient mysql;
+  private ProtocolClient cellgate;
+
+  /** Outside the test methods, so that a failed setup is not taken for the expected failure. */
+  @BeforeEach
+  void createTables() throws Exception {
+    TestCluster cluster = TestCluster.getShared();
+    database = cluster.createDatabase();
+    mysql = new ProtocolClient(MySqlServer.getShared().getPort(), "");
+    cellgate = new ProtocolClient(cluster.getPort("a"), cluster.getPassword());
+    mysql.requireSuccess("CREATE DATABASE " + database);
+    for (ProtocolClient client : List.of(mysql, cellgate)) {
+      client.requireSuccess("USE " + database);
+      client.requireSuccess(
+          "CREATE TABLE t (k INT PRIMARY KEY, id INT AUTO_INCREMENT, created DATETIME, KEY (id))");
+    }
+  }
+
+  @AfterEach
+  void closeClients() throws Exception {
+    mysql.requireSuccess("DROP DATABASE " + database);
+    mysql.close();
+    cellgate.close();
+  }
+
   @Test
   @ExpectedToFail(
       value = "W8: only MySQL raises warning 1292",
       withExceptions = AssertionFailedError.class)
-  void decimalParameterBesideEmptyBytesRaisesWarning() throws Exception {
+  void decimalParameterBesideEmptyBytesRaisesWarning() {
     checkAgreement("SELECT ? <> _binary'' with DECIMAL:9.5");
   }
 
@@ -24,7 +52,7 @@ class OpenDifferenceIT {
   @ExpectedToFail(
       value = "W8: the second parameter is described as a string, not as a DOUBLE",
       withExceptions = AssertionFailedError.class)
-  void parameterOfBitOperatorHasTypeOfOtherOperand() throws Exception {
+  void parameterOfBitOperatorHasTypeOfOtherOperand() {
     checkAgreement("parameters SELECT ABS(?) & ? with LONGLONG:4; LONGLONG:4");
   }
 
@@ -32,7 +60,7 @@ class OpenDifferenceIT {
   @ExpectedToFail(
       value = "W8: the result is empty, where MySQL gives error 1525",
       withExceptions = AssertionFailedError.class)
-  void comparisonWithInvalidDateFailsWithoutRows() throws Exception {
+  void comparisonWithInvalidDateFailsWithoutRows() {
     checkAgreement("SELECT created <=> 'abc' FROM t");
   }
 
@@ -40,7 +68,7 @@ class OpenDifferenceIT {
   @ExpectedToFail(
       value = "W9: MySQL reads the parameter as a date, and gives 00:00:00",
       withExceptions = AssertionFailedError.class)
-  void castOfTimeParameterAgrees() throws Exception {
+  void castOfTimeParameterAgrees() {
     checkAgreement("SELECT CONCAT(CAST(? AS TIME)) with STRING:10:11:12");
   }
 
@@ -48,7 +76,7 @@ class OpenDifferenceIT {
   @ExpectedToFail(
       value = "W9: MySQL reads the parameter as a date, and gives 0",
       withExceptions = AssertionFailedError.class)
-  void hourOfTimeParameterAgrees() throws Exception {
+  void hourOfTimeParameterAgrees() {
     checkAgreement("SELECT HOUR(?) with STRING:100:00:00");
   }
 
@@ -56,7 +84,7 @@ class OpenDifferenceIT {
   @ExpectedToFail(
       value = "W9: MySQL reads the parameter as a date, and gives 0",
       withExceptions = AssertionFailedError.class)
-  void secondOfTimeParameterAgrees() throws Exception {
+  void secondOfTimeParameterAgrees() {
     checkAgreement("SELECT SECOND(?) with STRING:1.005");
   }
 
@@ -64,7 +92,7 @@ class OpenDifferenceIT {
   @ExpectedToFail(
       value = "W9: the result is 0, where MySQL gives error 3141",
       withExceptions = AssertionFailedError.class)
-  void jsonValidOfInvalidParameterAgrees() throws Exception {
+  void jsonValidOfInvalidParameterAgrees() {
     checkAgreement("SELECT JSON_VALID(?) with STRING:abc");
   }
 
@@ -72,24 +100,12 @@ class OpenDifferenceIT {
   @ExpectedToFail(
       value = "W9: the statement succeeds, where MySQL gives error 1869",
       withExceptions = AssertionFailedError.class)
-  void upsertThatAssignsGeneratedIdToItselfAgrees() throws Exception {
+  void upsertThatAssignsGeneratedIdToItselfAgrees() {
     checkAgreement("INSERT INTO t (k) VALUES (1), (1) ON DUPLICATE KEY UPDATE id = id");
   }
 
-  private static void checkAgreement(String statement) throws Exception {
-    TestCluster cluster = TestCluster.getShared();
-    String database = cluster.createDatabase();
-    try (ProtocolClient mysql = new ProtocolClient(MySqlServer.getShared().getPort(), "");
-        ProtocolClient cellgate = new ProtocolClient(cluster.getPort("a"), cluster.getPassword())) {
-      mysql.requireSuccess("CREATE DATABASE " + database);
-      for (ProtocolClient client : List.of(mysql, cellgate)) {
-        client.requireSuccess("USE " + database);
-        client.requireSuccess(
-            "CREATE TABLE t (k INT PRIMARY KEY, id INT AUTO_INCREMENT, created DATETIME, KEY (id))");
-      }
-      String expected = ValuesIT.runStatement(mysql, statement);
-      mysql.requireSuccess("DROP DATABASE " + database);
-      assertThat(ValuesIT.runStatement(cellgate, statement)).isEqualTo(expected);
-    }
+  private void checkAgreement(String statement) {
+    String expected = ValuesIT.runStatement(mysql, statement);
+    assertThat(ValuesIT.runStatement(cellgate, statement)).isEqualTo(expected);
   }
 }
