@@ -8,7 +8,7 @@ gets more from a reserve of an eighth, and all accounts without rights together 
 |---|---|---|---|
 | Payloads over 16 KiB | Command memory: heap / 8, shared | As bytes arrive | 9002, or 1153 if it never fits |
 | Prepared statements, long data, user variables, savepoints | Command memory | Before they are kept | 9002 or 1226 |
-| Warnings of a statement beyond 2 KiB | Command memory | Before each is kept | Only counted; `SHOW WARNINGS` gets 9002 |
+| Warnings of a statement beyond 2 KiB | Command memory | Before each is kept | Only counted; `SHOW WARNINGS` ends with a row of code 9002 |
 | Pipelined input, and incomplete payloads up to 16 KiB | Connection buffers: heap / 8, shared | After each read of at most 64 KiB | The connection is closed |
 | Small responses that the kernel has not taken | Connection buffers | After each flush | The connection is closed |
 | Buffers of an open cursor | Command memory | When its result is complete; until then, one chunk and one row | 9002 or 1226 |

@@ -15,7 +15,7 @@ Found by a model, by reading, and then tried on a real router with a heap of 160
 | One connection opens large cursors | 674 cursors; every login gets 1040 | 169 cursors; logins succeed |
 
 [The list of allocations](../router-allocations.md) has the new budgets, and what still has none. Bytes that have been read or written cannot be refused singly, so their connection is closed.
-A statement may have committed when its warnings find no memory, so only their list is refused.
+A statement may have committed when its warnings find no memory, so only their list is [truncated](X-session-show-warnings-looks-like-rollback.md).
 
 Deriving the limit on connections from the heap would be simpler, but at the worst case of about 256 KiB each, the promised 20,000 would need 5 GiB.
 

@@ -6,6 +6,7 @@ import io.cellgate.mysql.MemoryBudget;
 import io.cellgate.sql.Warning;
 import io.cellgate.sql.Warnings;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * MySQL's diagnostics area: the conditions and row counts of a connection's previous statement.
@@ -90,14 +91,21 @@ final class Diagnostics {
     releaseMemoryAbove(0);
   }
 
-  /** Throws error 9002 in place of an incomplete list. */
+  /**
+   * Ends an incomplete list with condition 9002. As an error, it could make a driver that reads the
+   * warnings of a committed write report that write as rolled back.
+   */
   List<Warning> getConditions() {
-    if (isTruncated) {
-      throw ClusterError.OVERLOADED.toException(
-          "Router is overloaded: it had no memory for the %d warnings of the previous statement"
-              .formatted(warningCount));
+    if (!isTruncated) {
+      return conditions;
     }
-    return conditions;
+    DatabaseException cause =
+        ClusterError.OVERLOADED.toException(
+            "This list is incomplete: the router had no memory for all %d conditions"
+                .formatted(warningCount));
+    // An error is the last condition, so it is among those that were dropped.
+    Warning.Level level = errorCount > 0 ? Warning.Level.ERROR : Warning.Level.WARNING;
+    return Stream.concat(conditions.stream(), Stream.of(new Warning(level, cause, 0))).toList();
   }
 
   /** Returns {@code @@warning_count}, which includes notes and errors. */

@@ -12,7 +12,9 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** What each connection holds in small amounts counts against the limits of the router. */
@@ -72,15 +74,38 @@ class ConnectionMemoryTest extends SessionFixture {
   }
 
   @Test
-  void warningsWithoutMemoryAreCountedAndTheirListIsRefused() throws SQLException {
+  void warningsWithoutMemoryAreCountedAndTheirListEndsWithTheCause() throws SQLException {
     int port = startRouter(10);
     execute(server.connect(port), HOLD_MEMORY);
     Connection client = server.connect(port);
 
     execute(client, RAISE_WARNINGS);
     assertThat(queryRow(client, "SHOW COUNT(*) WARNINGS")).isEqualTo("100");
-    assertFails(client, "SHOW WARNINGS", 9002);
-    assertThat(queryRows(client, "SHOW WARNINGS")).singleElement().asString().contains("9002");
+    List<String> warnings = queryRows(client, "SHOW WARNINGS");
+    assertThat(warnings).hasSizeBetween(2, 99);
+    assertThat(warnings.subList(0, warnings.size() - 1))
+        .allMatch(warning -> warning.startsWith("Warning|1292|"));
+    assertThat(warnings.getLast()).startsWith("Warning|9002|").contains("100 conditions");
+    assertThat(queryRows(client, "SHOW WARNINGS")).isEqualTo(warnings);
+    assertThat(queryRows(client, "SHOW ERRORS")).isEmpty();
+
+    assertFails(client, RAISE_WARNINGS.replace("SELECT", "SET @b =") + " + 1e308 * 10", 1690);
+    assertThat(queryRow(client, "SHOW ERRORS")).startsWith("Error|9002|");
+  }
+
+  @Test
+  void driverReadsWarningsOfCommittedWriteWithoutMemory() throws SQLException {
+    int port = startRouter(10);
+    Connection client = server.connect(port);
+    execute(client, "CREATE TABLE events (id INT PRIMARY KEY)");
+    execute(server.connect(port), HOLD_MEMORY);
+
+    try (Statement statement = client.createStatement()) {
+      assertThat(
+              statement.executeUpdate("INSERT IGNORE INTO events VALUES (1)" + ", (1)".repeat(100)))
+          .isEqualTo(1);
+      assertThat(statement.getWarnings().getErrorCode()).isEqualTo(1062);
+    }
   }
 
   @Test
