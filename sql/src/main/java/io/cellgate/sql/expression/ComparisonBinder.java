@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -28,7 +27,8 @@ final class ComparisonBinder {
   private final Set<BoundExpression> variableOperands =
       Collections.newSetFromMap(new IdentityHashMap<>());
 
-  private final Map<BoundExpression, TimeTextEquality> timeTextEqualities = new IdentityHashMap<>();
+  private final IdentityHashMap<BoundExpression, TimeTextEquality> timeTextEqualities =
+      new IdentityHashMap<>();
 
   private int repeatedNodeCount;
 

@@ -6,7 +6,6 @@ import io.cellgate.sql.expression.TimeTextEquality;
 import io.cellgate.sql.schema.IndexDefinition;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -15,7 +14,8 @@ import java.util.stream.Stream;
  * string up in an index: the lookup converts it to a time, and the equality is not checked again.
  */
 final class TimeLookups {
-  private final Map<BoundExpression, TimeTextEquality> equalities = new IdentityHashMap<>();
+  private final IdentityHashMap<BoundExpression, TimeTextEquality> equalities =
+      new IdentityHashMap<>();
 
   /** Records the candidates for a lookup among {@code conjuncts}, which {@code binder} bound. */
   void recordConjuncts(List<BoundExpression> conjuncts, Binder binder) {
