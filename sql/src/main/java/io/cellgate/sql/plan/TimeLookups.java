@@ -3,7 +3,6 @@ package io.cellgate.sql.plan;
 import io.cellgate.sql.expression.Binder;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.TimeTextEquality;
-import io.cellgate.sql.schema.IndexDefinition;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.Predicate;
@@ -37,11 +36,12 @@ final class TimeLookups {
     List<BoundExpression> converted =
         conjuncts.stream().map(conjunct -> convertConjunct(conjunct, table::containsSlot)).toList();
     // MySQL reads a row with a constant unique key in advance, and then checks all conditions.
-    if (!isOuterJoin
-        && table.indexes().stream()
-            .filter(IndexDefinition::unique)
-            .anyMatch(index ->
-                areFixed(table, index.columns(), converted, BoundExpression::isConstant))) {
+    // For the right side of a LEFT JOIN it prefers any unique key that needs no such lookup.
+    boolean readsUniqueKey =
+        isOuterJoin
+            ? fixesUniqueKey(table, conjuncts, value -> isIndependent(value, table))
+            : fixesUniqueKey(table, converted, BoundExpression::isConstant);
+    if (readsUniqueKey) {
       return;
     }
     conjuncts.replaceAll(conjunct ->
@@ -58,14 +58,23 @@ final class TimeLookups {
 
   /** Returns whether an index has the column {@code slot} directly after a fixed prefix. */
   private static boolean hasLookup(BoundTable table, int slot, List<BoundExpression> conjuncts) {
-    Predicate<BoundExpression> isKnown =
-        value -> Expressions.findColumnSlots(Stream.of(value)).noneMatch(table::containsSlot);
+    Predicate<BoundExpression> isKnown = value -> isIndependent(value, table);
     return table.indexes().stream()
         .anyMatch(index -> {
           int position = index.columns().indexOf(slot - table.firstSlot());
           return position >= 0
               && areFixed(table, index.columns().subList(0, position), conjuncts, isKnown);
         });
+  }
+
+  private static boolean isIndependent(BoundExpression value, BoundTable table) {
+    return Expressions.findColumnSlots(Stream.of(value)).noneMatch(table::containsSlot);
+  }
+
+  private static boolean fixesUniqueKey(
+      BoundTable table, List<BoundExpression> conjuncts, Predicate<BoundExpression> isKnown) {
+    return table.indexes().stream()
+        .anyMatch(index -> index.unique() && areFixed(table, index.columns(), conjuncts, isKnown));
   }
 
   private static boolean areFixed(
