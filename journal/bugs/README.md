@@ -3,7 +3,7 @@
 Model testers found these in 8202c94 and in its fixes. N is a bug with a reproduction on 8202c94. L, W, S, C, B and T come from older notes: lost data, wrong answers, security, crashes,
 broken promises and suspect tests. F is a later find of a tester, and X one that was made while fixing another.
 
-Of 192 files, 146 are fixed, 18 are open, 3 were not reproduced, and 25 break no promise.
+Of 243 files, 191 are fixed, 19 are open, 3 were not reproduced, and 30 break no promise.
 
 | Id | Bug | Verdict | Tests |
 |---|---|---|---|
@@ -50,7 +50,7 @@ Of 192 files, 146 are fixed, 18 are open, 3 were not reproduced, and 25 break no
 | [N41](N41-catch-up-out-of-memory.md) | A node that catches up runs out of memory at every start | fixed | `CatchUpMemoryScenarioTest` |
 | [N42](N42-wide-transaction-out-of-memory.md) | One wide UPDATE ends most nodes | fixed | `PrepareMemoryScenarioTest` |
 | [N43](N43-old-peer-halts-processes.md) | One process of an earlier release halts the upgraded ones | fixed | `MalformedMessageIT` |
-| [N44](N44-snapshots-use-up-descriptors.md) | Long snapshots use up the descriptors, and nodes exit | fixed | `CheckpointDescriptorsTest` |
+| [N44](N44-snapshots-use-up-descriptors.md) | Long snapshots use up the descriptors, and nodes exit | fixed | `CheckpointDescriptorsTest`, `RetainedSnapshotScenarioTest` |
 | [N45](N45-range-guard-livelock.md) | Clients that guard a range retry on 1213 without end | fixed | `LockQueueScenarioTest` |
 | [N46](N46-read-committed-scan-starves.md) | At READ COMMITTED an UPDATE or DELETE starves beside unrelated inserts | fixed | `LockQueueScenarioTest` |
 | [N47](N47-undetected-deadlocks.md) | Deadlocks behind an insert, or of over 32 transactions, are never detected | fixed | `GapLockTest`, `LockQueueScenarioTest` |
@@ -85,15 +85,15 @@ Of 192 files, 146 are fixed, 18 are open, 3 were not reproduced, and 25 break no
 | [N74](N74-long-table-name-and-deployed-faults.md) | A long table name cannot be exported; a restart ends an injected fault | fixed | `ExportTextIT`, `DeployedFaultIT` |
 | [L1](L1-undetected-revert.md) | A short or traceless revert leaves a replica verified | open | `UndetectableFaultTest` |
 | [L2](L2-three-restored-replicas.md) | Three replicas that are restored together lose acknowledged writes | open | `UndetectableFaultTest` |
-| [L3](L3-node-returns-to-first-machine.md) | A node that ran on another machine is verified by its first machine's record | open | `UndetectableFaultTest` |
+| [L3](L3-node-returns-to-first-machine.md) | A node that ran on another machine is verified by its first machine's record | fixed | `NodeIdentityIT` |
 | [L6](L6-dump-rounds-floats.md) | A dump rounds FLOAT values to six digits | fixed | `DumpIT` |
 | [W1](W1-wall-clock-set-back-in-suspension.md) | A step back of the wall clock hides a suspension | open | `UndetectableFaultTest` |
 | [W2](W2-resumed-before-clock-correction.md) | A resumed machine trusts its leases until its wall clock is corrected | open | `UndetectableFaultTest` |
-| [W3](W3-read-misses-router-write-in-failover.md) | A read misses its router's write in a failover | open | `RouterWritesScenarioTest` |
+| [W3](W3-read-misses-router-write-in-failover.md) | A read misses its router's write in a failover | fixed | `RouterWritesScenarioTest` |
 | [W6](W6-surplus-locks.md) | A LIMIT over several shards locks rows that it does not return | breaks no promise | `QueryFootprintTest` |
 | [W7](W7-documented-run-fails.md) | The documented run of 100,000 statements differs from MySQL | fixed | `DifferentialIT`, `ValuesIT` |
 | [W8](W8-more-differences.md) | Each new range of seeds finds more differences from MySQL | open | `OpenDifferenceIT` |
-| [W9](W9-mysql-contradicts-itself.md) | Results that differ from MySQL 8.4.2 are taken for its defects | breaks no promise | `MySqlDefectIT` |
+| [W9](W9-mysql-contradicts-itself.md) | Results that differ from MySQL 8.4.2 are taken for its defects | open | `OpenDifferenceIT` |
 | [W10](W10-listed-differences.md) | The manual lists differences from MySQL | fixed | `RowNumberTest`, `ValuesIT`, `MySqlDefectIT` |
 | [W11](W11-next-id-after-failed-update.md) | The next id after a failed UPDATE is not MySQL's | fixed | `IdCounterTest` |
 | [W12](W12-data-of-the-first-release.md) | Data from 711bf83 stays wrong until an operator acts | fixed | `OrphanedEntryTest`, `IdCounterTest` |
@@ -111,7 +111,7 @@ Of 192 files, 146 are fixed, 18 are open, 3 were not reproduced, and 25 break no
 | [C19](C19-large-commit-holds-the-loop.md) | A large commit holds the event loop of all shards of a node | open | `ShardStateTest` |
 | [C20](C20-translated-errno.md) | With translated system messages, EIO is not recognized | fixed | `MediaErrorIT` |
 | [C21](C21-abandoned-index-build.md) | A unique index whose rebuild fails refuses new keys until an operator acts | fixed | `CatalogRepairTest` |
-| [C22](C22-lost-client-with-unread-result.md) | A lost client with an unread result holds its locks for 5 minutes | fixed | `PeerLivenessTest` |
+| [C22](C22-lost-client-with-unread-result.md) | A lost client with an unread result holds its locks for 5 minutes | fixed | `PeerLivenessTest`, `StalledClientTest` |
 | [C23](C23-native-heap-aborts.md) | Two aborts with a corrupted native heap | breaks no promise |  |
 | [B2](B2-reboot-during-site-loss.md) | A reboot during a site loss stops shards until the site returns | open | `UndetectableFaultTest` |
 | [B3](B3-power-loss-with-missing-host.md) | After a power loss everywhere, one missing host stops its shards | open | `UndetectableFaultTest` |
@@ -123,12 +123,12 @@ Of 192 files, 146 are fixed, 18 are open, 3 were not reproduced, and 25 break no
 | [B11](B11-counters-appear-late.md) | A counter is absent until its first event | fixed | `MonitoringIT` |
 | [B12](B12-lag-of-a-whole-shard.md) | The status and the log hide a shard that lags as a whole | fixed | `StatusAssemblerTest` |
 | [B13](B13-export-loses-all-holders.md) | An export fails if all holders of its cut lose their disks | breaks no promise |  |
-| [B14](B14-own-writes-wait-in-site-loss.md) | In a site loss, reads of a router's own writes wait for the new primary | breaks no promise | `ResilienceScenarioTest` |
+| [B14](B14-own-writes-wait-in-site-loss.md) | In a site loss, reads of a router's own writes wait for the new primary | breaks no promise | `RouterWritesScenarioTest` |
 | [B15](B15-no-shedding-during-recovery.md) | During a recovery, overload gives timeouts and not 9002 | open | `AdmissionControlTest` |
 | [B16](B16-conflicts-where-innodb-commits.md) | Error 1213 where InnoDB commits | breaks no promise |  |
 | [B17](B17-failed-build-keeps-clauses.md) | An ALTER TABLE whose index build fails keeps its other clauses | fixed | `IndexBuildTest` |
 | [B19](B19-no-upgrade-steps.md) | The deployment manual has no upgrade steps | fixed | `CompatibilityIT` |
-| [T1](T1-site-loss-scenario-loosened.md) | The site-loss scenario allows six slow reads | breaks no promise | `ResilienceScenarioTest` |
+| [T1](T1-site-loss-scenario-loosened.md) | The site-loss scenario allowed six slow reads | fixed | `ResilienceScenarioTest` |
 | [T4](T4-simulated-scans-limited.md) | Simulated SQL statements were limited to 8 shards after a failure | breaks no promise |  |
 | [T5](T5-differential-test-loosened.md) | The differential test gained exclusions after each failing run | fixed | `DifferentialIT`, `MySqlDefectIT` |
 | [T6](T6-corrupted-file-test-changed.md) | `CorruptedFileIT` was changed after a failure | breaks no promise |  |
@@ -164,7 +164,7 @@ Of 192 files, 146 are fixed, 18 are open, 3 were not reproduced, and 25 break no
 | [F24](F24-paged-update-waits-for-other-rows.md) | At READ COMMITTED, an UPDATE of several pages waits for rows that do not match | open | `StatementCutIT` |
 | [F25](F25-second-start-stops-healthy-node.md) | A mistaken second start stops the healthy node for good | fixed | `NodeIdentityIT` |
 | [F26](F26-forced-recovery-leaves-old-quorum.md) | A forced recovery beside a rebuild leaves the old machine a quorum | open | `UndetectableFaultTest` |
-| [F27](F27-conflict-runbook-elects-reverted-history.md) | The runbook's return to a stopped replica's data discards that data | fixed | `HistoryConflictIT` |
+| [F27](F27-conflict-runbook-elects-reverted-history.md) | The runbook's return to a stopped replica's data discards that data | fixed | `RevertedMajorityTest` |
 | [F28](F28-rebuilt-node-with-slow-clock-exits.md) | A rebuilt node whose wall clock is behind exits at every start | fixed | `StoredInstancesTest` |
 | [F35](F35-parse-refusal-keeps-transaction.md) | A write that is refused before it is parsed keeps its transaction open | fixed | `EarlyRefusalTest` |
 | [F36](F36-savepoint-error-clears-commit-guard.md) | A failed savepoint statement lets the rest of a transaction commit | fixed | `SavepointAfterRollbackTest` |
@@ -176,29 +176,80 @@ Of 192 files, 146 are fixed, 18 are open, 3 were not reproduced, and 25 break no
 | [F42](F42-shared-range-locks-depose-primary.md) | About 400 open transactions that share a range lock depose the primary | fixed | `SharedRangeLockTest` |
 | [F45](F45-refused-table-list-gives-empty-dump.md) | mysqldump exits with 0 and no table when the output budget refuses SHOW TABLES | fixed | `DumpSnapshotTest` |
 | [F46](F46-scan-cuts-stall-event-loop.md) | Slow scans beside a bulk commit stall nodes for seconds | fixed | `VersionStoreTest` |
-| [F47](F47-medium-writes-starve.md) | Writes that wait for memory are admitted in no order | open | `BulkWriteScenarioTest` |
+| [F47](F47-medium-writes-starve.md) | Writes that wait for memory are admitted in no order | fixed | `BulkWriteScenarioTest` |
 | [F48](F48-export-refused-with-free-descriptors.md) | Exports fail for lack of descriptors while most are free | fixed | `CheckpointFreeDescriptorsTest` |
 | [F49](F49-scans-after-large-commit-fill-quota.md) | Slow scans after a large cross-shard commit fill the quota | fixed | `ScanOverlayScenarioTest` |
 | [F52](F52-alter-dropping-abandoned-index-fails.md) | An ALTER TABLE that drops an abandoned index and adds a key fails with 1091 | fixed | `IndexBuildTest` |
-| [F53](F53-router-without-nodes-keeps-clients.md) | A router that reaches other routers but no node keeps its clients | open | `CutOffRouterScenarioTest` |
+| [F53](F53-router-without-nodes-keeps-clients.md) | A router that reaches other routers but no node keeps its clients | fixed | `CutOffRouterScenarioTest` |
+| [F54](F54-add-key-drops-damaged-key.md) | ADD KEY removes a unique key that a forced recovery has damaged | fixed | `CatalogRepairTest` |
+| [F55](F55-commands-fail-behind-nat.md) | Behind NAT, `cluster create`, `start` and `down` refuse every host | fixed | `ProcessSelectorTest` |
+| [F56](F56-kill-reaches-another-router.md) | Behind a load balancer, a query timeout gives an error for a write that commits | fixed | `RemoteKillIT`, `ConnectionIdsTest` |
+| [F57](F57-open-duplicate-blocks-all-ddl.md) | One open transaction blocks all DDL, whose 1205 hides an implicit commit | fixed | `ImplicitCommitErrorTest`, `OpenDuplicateIT` |
+| [F58](F58-long-having-does-not-yield.md) | A long HAVING still holds a router's event loop | fixed | `EvaluationCostTest` |
+| [F59](F59-local-transaction-state-skips-commit.md) | With useLocalTransactionState=true, Connector/J skips COMMIT and ROLLBACK | open | `DiscardedRollbackTest` |
+| [F60](F60-dump-without-autocommit-does-not-restore.md) | A dump with `--no-autocommit` does not restore a large table | open | `LargeRestoreIT` |
+| [F61](F61-certificates-reports-unusable-files.md) | `certificates` exits with 0 and leaves certificates that the authority does not verify | fixed | `CertificateIssuerTest` |
+| [F62](F62-drain-reports-unreached-process.md) | `drain` exits with 0 although a selected process did not answer | fixed | `DrainIT` |
+| [F63](F63-down-leaves-replaced-node.md) | `cluster down` leaves a replaced node running on its old machine | fixed | `ReplacedProcessIT` |
+| [F64](F64-conflict-runbook-prevents-start.md) | The runbook's step for a conflicting replica leaves a node that refuses to start | breaks no promise |  |
+| [F65](F65-restart-drops-cut-after-forced-recovery.md) | A restart releases a cut that is later than the forced recovery, and a copy keeps an earlier one | fixed | `ForcedRecoveryScenarioTest` |
+| [F66](F66-passed-row-deadlocks-its-holder.md) | An UPDATE of several pages deadlocks with the holder of a row that it has passed | fixed | `StatementCutIT` |
+| [F67](F67-lost-router-holds-frame-reservations.md) | A site that is lost during large writes stalls the other sites' writes | fixed | `RequestBuffersTest` |
+| [F68](F68-wide-cycle-detection-is-exponential.md) | A long deadlock through rows with many shared holders takes up to 45 s to detect | fixed | `WideCycleScenarioTest` |
+| [F69](F69-paged-updates-deadlock-on-one-shard.md) | Two UPDATEs of several pages deadlock on disjoint rows of one shard | fixed | `StatementCutIT` |
+| [F70](F70-refused-savepoint-splits-transaction.md) | A SAVEPOINT that is refused for memory ends its transaction | fixed | `ConnectionMemoryTest` |
+| [F71](F71-slow-disk-delays-all-commits.md) | One slow disk delays the commits of all shards | fixed | `RouterWritesScenarioTest` |
+| [F72](F72-router-pause-rolls-back-commits.md) | After a short pause of a router, cross-shard commits get 1213 | fixed | `OverduePrepareScenarioTest` |
+| [F73](F73-indexed-time-beside-variable.md) | An indexed TIME column equals no string that depends on a variable | fixed | `TimeVariableTest` |
 | [X-commit](X-commit-damaged-index-is-omitted.md) | A dump or TRUNCATE during an index rebuild loses the index | fixed | `CatalogRepairTest` |
 | [X-commit](X-commit-duplicate-from-truncated-row.md) | An INSERT gets 1062 from a truncated row, and its transaction commits | fixed | `SchemaChangeScenarioTest` |
+| [X-export](X-export-old-checkpoint-is-unchecked.md) | A checkpoint of an earlier release resumes with a damaged MANIFEST | fixed | `RetainedSnapshotTest` |
 | [X-export](X-export-resume-leaves-unlisted-file.md) | A resumed export of format version 1 keeps a file with repeated rows | fixed | `ExportFaultIT` |
+| [X-export](X-export-resume-without-work-directory.md) | Without .work, a complete export is reported as "not empty" | fixed | `ExportContinuationIT` |
+| [X-identity](X-identity-clone-of-running-machine.md) | A copy of a running machine is not refused | open | `UndetectableFaultTest` |
+| [X-identity](X-identity-concurrent-replacements.md) | Concurrent `replace-node` commands split a node's peers | breaks no promise | `NodeIdentityIT` |
 | [X-identity](X-identity-stale-pid-in-lock.md) | A starting process is taken for its predecessor | fixed | `DataDirectoryTest` |
 | [X-identity](X-identity-undrain-reports-success.md) | `undrain` succeeds although a process stays drained | fixed | `DrainIT` |
 | [X-node](X-node-nested-merge-cursors.md) | A scan nests one cursor for each looked-up commit | fixed | `CommittedPreparesTest` |
+| [X-nodes](X-nodes-buffers-of-all-connections.md) | Arriving requests and queued replies end a node | fixed | `RequestBuffersTest`, `CallTest`, `HeldResultScenarioTest` |
 | [X-nodes](X-nodes-limits-per-replica.md) | Waiting reads and commit outcomes are in no budget of the node | fixed | `CatchUpMemoryScenarioTest` |
+| [X-nodes](X-nodes-overlays-stall-event-loop.md) | Slow scans that start after a large cross-shard commit stall nodes | fixed | `VersionStoreTest` |
+| [X-nodes](X-nodes-prepares-in-doubt.md) | PREPAREs in doubt fill the budget of healthy shards | open | `OverduePrepareScenarioTest` |
+| [X-nodes](X-nodes-scan-follows-inserts.md) | A locking scan follows ascending inserts, and a retry is the youngest transaction | breaks no promise |  |
+| [X-nodes](X-nodes-shared-holders-depose-primary.md) | Many waiters behind many shared locks depose the primary | fixed | `SharedHoldersScenarioTest` |
+| [X-nodes](X-nodes-transfer-fails-in-last-flush.md) | A state transfer that fails in its last flush keeps its files | fixed | `StateTransferTest` |
 | [X-nodes](X-nodes-transfer-onto-full-disk.md) | A state transfer that does not fit fills the disk every second | fixed | `StateTransferTest` |
 | [X-nodes](X-nodes-uncharged-page-work.md) | Three kinds of work are charged to no page | fixed | `PageCostTest` |
+| [X-reads](X-reads-in-doubt-row-gives-lock-timeout.md) | A plain SELECT on primaries gets 1205 for a row in doubt | fixed | `InDoubtReadTest` |
+| [X-recovery](X-recovery-deleted-open-table-files.md) | Deleted table files fail checkpoints, but start no rebuild | breaks no promise |  |
 | [X-recovery](X-recovery-descriptor-shortage-deletes-snapshots.md) | A shortage of descriptors at start deletes retained snapshots | fixed | `EngineErrorsTest` |
 | [X-recovery](X-recovery-failed-stat-deletes-generation.md) | A failed stat of ACTIVE deletes the real generation | fixed | `EngineErrorsTest` |
+| [X-recovery](X-recovery-restart-or-snapshot-hides-conflict.md) | A reverted majority overwrites an intact replica after a restart, by a snapshot or in a reused term | fixed | `RevertedMajorityTest` |
+| [X-recovery](X-recovery-root-start-blocks-service-account.md) | A start as root blocks the service account's next start | fixed | `RollbackRecordOwnerTest` |
+| [X-recovery](X-recovery-storage-outage-empties-shard.md) | An outage of shared storage empties all replicas of a shard | fixed | `StorageOutageIT` |
 | [X-recovery](X-recovery-unmounted-engines-void-log.md) | A start without the volume of the engines deletes the log's entries | fixed | `NodeEnginesTest` |
+| [X-recovery](X-recovery-unowned-engine-is-adopted.md) | A foreign engine of an earlier release is adopted if the log lacks its last entry | fixed | `UnownedEngineIT` |
 | [X-recovery](X-recovery-unsynced-directories.md) | New directories are not synced into their parents | fixed | `EngineErrorsTest` |
-| [X](X-session-commit-after-unseen-rollback.md) | COMMIT succeeds after a rollback that the application never saw | fixed | `DiscardedRollbackTest` |
-| [X](X-session-duplicate-key-hides-rollback.md) | A later 1062 in a JDBC batch hides a rollback | fixed | `DriverRollbackTest` |
-| [X](X-session-prepare-error-gives-second-cut.md) | A hidden PREPARE error gives a read-only transaction a second cut | fixed | `DriverRollbackTest` |
+| [X-replication](X-replication-future-position.md) | A peer's position far in the future is trusted | breaks no promise | `FuturePositionTest` |
+| [X-routers](X-routers-certificate-start-time.md) | A wall clock that is a day behind refuses all peers over TLS | fixed | `MutualTlsTest` |
+| [X-routers](X-routers-concurrent-fault-commands.md) | Concurrent `fault` commands remove each other's faults | fixed | `ConcurrentFaultsIT` |
+| [X-routers](X-routers-expired-certificates.md) | Certificates expire without a warning | breaks no promise |  |
+| [X-routers](X-routers-small-allocations.md) | Many connections end or block a router with small allocations | fixed | `ConnectionMemoryTest`, `ClientMemoryTest` |
+| [X-schema](X-schema-id-waiter-gets-outdated-error.md) | A waiter for an id range gets the 1412 of an outdated statement | fixed | `SharedCatalogTest` |
+| [X-schema](X-schema-large-drop-exceeds-prepare-budget.md) | DROP DATABASE with many tables gets 1197 | breaks no promise |  |
+| [X-session](X-session-commit-after-unseen-rollback.md) | COMMIT succeeds after a rollback that the application never saw | fixed | `DiscardedRollbackTest` |
+| [X-session](X-session-duplicate-key-hides-rollback.md) | A later 1062 in a JDBC batch hides a rollback | fixed | `DriverRollbackTest` |
+| [X-session](X-session-kill-query-ignored-by-commands.md) | PREPARE, USE and SHOW CUT ignore KILL QUERY | fixed | `CatalogWaitKillTest` |
+| [X-session](X-session-login-error-looks-like-rollback.md) | After a failover, commit() reports a rollback for an unknown outcome | fixed | `RefusedConnectionSetupTest` |
+| [X-session](X-session-prepare-error-gives-second-cut.md) | A hidden PREPARE error gives a read-only transaction a second cut | fixed | `DriverRollbackTest` |
+| [X-session](X-session-refused-use-keeps-other-database.md) | A refused USE leaves a pooled connection in another database | fixed | `RefusedConnectionSetupTest` |
+| [X-session](X-session-savepoint-error-ends-lost-transaction.md) | After a failed SAVEPOINT, the rest of a lost transaction commits | fixed | `SavepointAfterRollbackTest` |
+| [X-session](X-session-savepoint-names-keep-accents.md) | ROLLBACK TO chooses another savepoint than MySQL | fixed | `SavepointNameTest` |
+| [X-session](X-session-show-warnings-looks-like-rollback.md) | SHOW WARNINGS reports a rollback after a committed write | fixed | `ConnectionMemoryTest` |
+| [X-sql](X-sql-values-of-leads.md) | LOCATE, a TIME beside a variable, and skipped ids differ from MySQL | fixed | `ValuesIT` |
 | [X-status](X-status-index-out-of-range.md) | A message with a shard or replica index that is out of range halts the process | fixed | `MalformedMessageIT` |
 | [X-status](X-status-stopped-replica-is-starting.md) | A replica that stays stopped is reported as starting | fixed | `HistoryConflictIT` |
+| [X-verify](X-verify-outage-of-unwritten-shard.md) | On 256 shards, `verify` reports an outage of a shard that it did not write to | fixed | `VerifyCoverageIT` |
 
 ## Entries in another's file
 
