@@ -11,7 +11,7 @@ The rule comes from 48 statements on 10 key layouts against MySQL 8.4.2. `UPDATE
 
 **Rejected.** Comparing as times on every key column would make `DELETE` remove rows that MySQL keeps.
 
-**Cost.** Text that is no time gets 1235 in such a lookup, as it did before the earlier fix. For a string that is not in the column's format, the result still depends on MySQL's plan:
+**Cost.** Text that is no time gets 1235 in such a lookup, as it did before the earlier fix. For a string that is not in the column's format, the result still depends on MySQL's plan, which is part of the open W9:
 
 | Case | MySQL | cellgate |
 |---|---|---|

@@ -2,7 +2,7 @@
 
 Verdict: open. Test: `OpenDifferenceIT.castOfTimeParameterAgrees`
 
-Known issue: `CAST(? AS TIME)`, `TIME(?)`, `HOUR(?)` and `SECOND(?)` read a string such as `10:11:12` as a time, where MySQL reads a date and gives 0; `JSON_VALID(?)` gives 0 and `ON DUPLICATE KEY UPDATE id = id` succeeds, where MySQL fails. Do not rely on MySQL's results in these forms.
+Known issue: `CAST(? AS TIME)`, `TIME(?)`, `HOUR(?)` and `SECOND(?)` read a string such as `10:11:12` as a time, where MySQL reads a date and gives 0; `JSON_VALID(?)` gives 0 and `ON DUPLICATE KEY UPDATE id = id` succeeds, where MySQL fails. Whether a `TIME` column equals a string variable in another format, such as `10:00`, depends on the plan, not always as in MySQL. Do not rely on MySQL's results in these forms, and `CAST` such a variable.
 
 Found by a model that read the exclusions of the differential test. Nothing showed that cellgate's results were the right ones.
 

@@ -30,6 +30,9 @@ class OpenDifferenceIT {
       client.requireSuccess("USE " + database);
       client.requireSuccess(
           "CREATE TABLE t (k INT PRIMARY KEY, id INT AUTO_INCREMENT, created DATETIME, KEY (id))");
+      client.requireSuccess("CREATE TABLE shifts (id INT PRIMARY KEY, starts TIME, KEY (starts))");
+      client.requireSuccess("INSERT INTO shifts VALUES (1, '10:00:00'), (2, '11:00:00')");
+      client.requireSuccess("SET @starts = '10:00'");
     }
   }
 
@@ -102,6 +105,14 @@ class OpenDifferenceIT {
       withExceptions = AssertionFailedError.class)
   void upsertThatAssignsGeneratedIdToItselfAgrees() {
     checkAgreement("INSERT INTO t (k) VALUES (1), (1) ON DUPLICATE KEY UPDATE id = id");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "W9: the result is empty, where MySQL's index lookup compares as times",
+      withExceptions = AssertionFailedError.class)
+  void negatedInequalityOfIndexedTimeAndVariableAgrees() {
+    checkAgreement("SELECT id FROM shifts WHERE NOT starts <> @starts");
   }
 
   private void checkAgreement(String statement) {
