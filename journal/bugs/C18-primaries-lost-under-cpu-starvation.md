@@ -1,0 +1,24 @@
+# C18: Primaries are lost with no fault under CPU starvation
+
+Verdict: breaks no promise.
+
+Found by a model, at [a load average of 240](../node-collector.md), and reproduced by a model on real processes of 3400b777. Only availability suffered.
+
+The cluster, clients and checker were those of [B7](B7-rolling-restart-on-saturated-hosts.md): nine processes with 8 shards on 2 cores. Busy loops shared those cores for three periods of about 40 s.
+
+| | Run 1 | Run 2 |
+|---|---|---|
+| Busy loops in each period | 16, 48, 96 | 96, 96, 160 |
+| Operations; acknowledged appends | 8,392; 284 | 8,772; 290 |
+| Wrong answers, lost writes, process exits, failed exports | 0 | 0 |
+| Primaries that stepped down with no quorum | 58 | 176 |
+| Errors 9001; 9003; 9004 | 220; 78; 0 | 846; 273; 12 |
+| Longest time without an acknowledged append of several rows | 10.5 s | **42.9 s and 44.7 s**, each about one period |
+| The same for one client's UPDATE of all shards | 59.9 s | 47.2 s |
+| That UPDATE's first commit after the last period | 1.8 s | 0.5 s |
+
+**Cause.** A primary steps down after 1.2 s without a quorum's answer. Beside 96 loops a thread gets about 2% of a core, and peers cannot tell that from a pause.
+
+**Why nothing was changed.** The bound of 30 s is for the loss of one site. Here all three lack CPU, and the cluster recovers by itself when that ends. Longer timeouts would slow every real failover.
+
+Not run again: 1,024 shards, the bulk load that deposed primaries on 256 shards, whose cause is still not isolated, and Shenandoah, which nodes no longer use.
