@@ -82,6 +82,7 @@ public final class Replica {
   private boolean maintenanceScheduled;
   private long applyDelayNanos;
   private boolean draining;
+  private boolean primaryEligible = true;
   private int laggingRunCount;
 
   Replica(
@@ -174,6 +175,12 @@ public final class Replica {
   /** While draining, this replica still replicates, but takes no reads and no primary role. */
   public void setDraining(boolean draining) {
     this.draining = draining;
+  }
+
+  /** While not {@code eligible}, this replica is primary only if no other replica can be. */
+  public void setPrimaryEligible(boolean eligible) {
+    primaryEligible = eligible;
+    scheduleMaintenance();
   }
 
   public void transferPrimary(int replicaIndex) {
@@ -313,7 +320,7 @@ public final class Replica {
     }
     // A primary acknowledges a write only after applying it, so a slow applier gives up the role.
     laggingRunCount = isApplyBehind() ? Math.min(laggingRunCount + 1, MAX_LAGGING_RUNS) : 0;
-    log.setDraining(draining || isApplyLagging());
+    log.setDraining(draining || !primaryEligible || isApplyLagging());
     if (primary != null) {
       primary.runMaintenance(recoveryBudget);
     }

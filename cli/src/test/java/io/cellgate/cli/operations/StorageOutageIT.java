@@ -32,22 +32,7 @@ class StorageOutageIT {
       }
       List<ReplicaSpec> replicas = cluster.getConfig().getReplicas(0);
       cluster.kill(replicas.stream().map(ReplicaSpec::nodeId).toArray(String[]::new));
-      // Reading the start of this file fails with EIO, because no process maps address 0.
-      Path link = Files.createSymbolicLink(directory.resolve("link"), Path.of("/proc/self/mem"));
-      Path intactFile = directory.resolve("ACTIVE");
-      for (ReplicaSpec replica : replicas) {
-        Path file = cluster.getEngineDirectory(replica.id()).resolve("ACTIVE");
-        Files.move(file, intactFile, StandardCopyOption.REPLACE_EXISTING);
-        Files.createSymbolicLink(file, link);
-      }
-
-      CompletableFuture<Void> start = CompletableFuture.runAsync(cluster::startStopped);
-      for (ReplicaSpec replica : replicas) {
-        Waiting.waitUntil(
-            "the I/O error", () -> readLog(cluster, replica).contains("Input/output error"));
-      }
-      Files.move(intactFile, link, StandardCopyOption.ATOMIC_MOVE);
-      start.join();
+      startWithMediaError(cluster, replicas, directory, cluster::startStopped);
 
       for (ReplicaSpec replica : replicas) {
         assertThat(readLog(cluster, replica)).doesNotContain("Rebuilding");
@@ -57,6 +42,28 @@ class StorageOutageIT {
         assertThat(queryRows(connection, "SELECT id FROM t")).containsExactly("7");
       }
     }
+  }
+
+  /** Runs {@code startNodes} while a file of {@code replicas} returns EIO, until each logs it. */
+  static void startWithMediaError(
+      TestCluster cluster, List<ReplicaSpec> replicas, Path directory, Runnable startNodes)
+      throws IOException {
+    // Reading the start of this file fails with EIO, because no process maps address 0.
+    Path link = Files.createSymbolicLink(directory.resolve("link"), Path.of("/proc/self/mem"));
+    Path intactFile = directory.resolve("ACTIVE");
+    for (ReplicaSpec replica : replicas) {
+      Path file = cluster.getEngineDirectory(replica.id()).resolve("ACTIVE");
+      Files.move(file, intactFile, StandardCopyOption.REPLACE_EXISTING);
+      Files.createSymbolicLink(file, link);
+    }
+
+    CompletableFuture<Void> start = CompletableFuture.runAsync(startNodes);
+    for (ReplicaSpec replica : replicas) {
+      Waiting.waitUntil(
+          "the I/O error", () -> readLog(cluster, replica).contains("Input/output error"));
+    }
+    Files.move(intactFile, link, StandardCopyOption.ATOMIC_MOVE);
+    start.join();
   }
 
   private static String readLog(TestCluster cluster, ReplicaSpec replica) throws IOException {

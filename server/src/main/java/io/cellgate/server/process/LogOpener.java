@@ -6,6 +6,7 @@ import io.cellgate.core.error.DiskErrors;
 import io.cellgate.replication.LogCorruptedException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 
 /**
@@ -15,6 +16,22 @@ final class LogOpener {
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
   private LogOpener() {}
+
+  /** Repeats {@code probe} while it has a media error. Another error is left to the next open. */
+  static void waitForDevice(Callable<?> probe) throws InterruptedException {
+    while (hasMediaError(probe)) {
+      Thread.sleep(RETRY_DELAY);
+    }
+  }
+
+  private static boolean hasMediaError(Callable<?> probe) {
+    try {
+      probe.call();
+      return false;
+    } catch (Exception e) {
+      return DiskErrors.isMediaError(e);
+    }
+  }
 
   /** Throws {@link LogCorruptedException} if {@code open} has media errors for {@code timeout}. */
   static <T> T openWithRetries(Supplier<T> open, Duration timeout) throws InterruptedException {

@@ -28,9 +28,12 @@ import io.cellgate.transport.netty.NettyNetwork;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +46,7 @@ public final class NodeProcess {
   private static final Duration MEDIA_ERROR_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration REOPEN_DELAY = Duration.ofSeconds(1);
   private static final int UNCONFIRMED_WARNING_SECONDS = 5;
+  private static final int ELIGIBILITY_CHECK_SECONDS = 10;
 
   private final ProcessContext context;
   private final Path stateDirectory;
@@ -51,6 +55,7 @@ public final class NodeProcess {
   private final DamagedState damagedState;
   private final RebuildGuard rebuildGuard;
   private final PositionClock clock;
+  private final Set<ReplicaSpec> ineligibleSpecs = new HashSet<>();
 
   private @Nullable NodeReplication openReplication;
 
@@ -132,7 +137,11 @@ public final class NodeProcess {
           stateDirectory,
           cause.toString());
       closeResources(loops, engines);
+      ineligibleSpecs.addAll(specs);
       Thread.sleep(REOPEN_DELAY);
+      // While stat fails, intact files can appear to be missing, so nothing is opened.
+      LogOpener.waitForDevice(
+          () -> Files.readAttributes(stateDirectory, BasicFileAttributes.class));
       return false;
     }
     LOGGER.error(
@@ -144,6 +153,7 @@ public final class NodeProcess {
     damagedState.moveAside();
     closeResources(loops, engines);
     DurableFiles.deleteTree(stateDirectory);
+    ineligibleSpecs.clear();
     return true;
   }
 
@@ -213,7 +223,14 @@ public final class NodeProcess {
     openReplication = replication;
     ReplicaStarter starter =
         new ReplicaStarter(
-            loop, node, replication, engines, specs, rebuildGuard, context.counters());
+            loop,
+            node,
+            replication,
+            engines,
+            specs,
+            rebuildGuard,
+            ineligibleSpecs,
+            context.counters());
     InitialCounters.registerNodeCounters(context.counters(), specs);
     starter.startAll(openErrors);
     // The log now records the creation. From here on, an empty disk is a lost one.
@@ -237,6 +254,9 @@ public final class NodeProcess {
       checkInstance(instances, starter, checkCount);
       context.directory().repairRollbackRecordDirectory(rollbackRecordDirectory);
       starter.runRebuilds();
+      if (checkCount % ELIGIBILITY_CHECK_SECONDS == 0) {
+        starter.restoreEligibility();
+      }
       if (damagedState.isAwaitingRebuild() && specs.stream().allMatch(starter::isVerified)) {
         damagedState.markRebuilt();
       }

@@ -57,6 +57,12 @@ final class ReplicaStarter {
   /** The unverified replicas whose engine was deleted, as the runbook does to end a conflict. */
   private final Set<ReplicaSpec> specsWithDeletedEngine = ConcurrentHashMap.newKeySet();
 
+  /**
+   * The replicas that were reopened after a media error, and that their shards cannot replace yet.
+   * As primary, one would read its bad block in each state transfer. Outlives a reopen of the node.
+   */
+  private final Set<ReplicaSpec> ineligibleSpecs;
+
   ReplicaStarter(
       NettyEventLoop loop,
       Node node,
@@ -64,6 +70,7 @@ final class ReplicaStarter {
       NodeEngines engines,
       List<ReplicaSpec> specs,
       RebuildGuard rebuildGuard,
+      Set<ReplicaSpec> ineligibleSpecs,
       Counters counters) {
     this.loop = loop;
     this.node = node;
@@ -71,6 +78,7 @@ final class ReplicaStarter {
     this.engines = engines;
     this.specs = specs;
     this.rebuildGuard = rebuildGuard;
+    this.ineligibleSpecs = ineligibleSpecs;
     this.rebuilds = counters.getCounter("node_rebuilds_total");
   }
 
@@ -103,6 +111,19 @@ final class ReplicaStarter {
     engines.markRebuilt(this::isVerified);
   }
 
+  /** Makes each replica eligible as primary again that another media error would rebuild. */
+  void restoreEligibility() {
+    for (ReplicaSpec spec : rebuildGuard.selectReplaceable(ineligibleSpecs)) {
+      ineligibleSpecs.remove(spec);
+      loop.execute(() -> {
+        Replica replica = node.getReplicas().get(spec.id());
+        if (replica != null) {
+          replica.setPrimaryEligible(true);
+        }
+      });
+    }
+  }
+
   /** Returns why replicas stay stopped, by id. Any thread may call it. */
   Map<String, String> getStopReasons() {
     return Map.copyOf(stopReasons);
@@ -116,10 +137,17 @@ final class ReplicaStarter {
   }
 
   private void startReplica(ReplicaSpec spec) throws IOException {
+    boolean eligible = !ineligibleSpecs.contains(spec);
     try {
-      loop.callAndWait(() ->
-          node.startReplica(
-              spec, engines.getEngine(spec), endpoint -> createLogFactory(spec, endpoint)));
+      loop.callAndWait(() -> {
+        Replica replica =
+            node.startReplica(
+                spec, engines.getEngine(spec), endpoint -> createLogFactory(spec, endpoint));
+        if (!eligible) {
+          replica.setPrimaryEligible(false);
+        }
+        return replica;
+      });
     } catch (EngineCorruptedException | LogCorruptedException e) {
       // The shared log is already read, so either error is about this replica's data.
       handleCorruption(spec, e);
@@ -182,6 +210,7 @@ final class ReplicaStarter {
         "Keeping the data of replica {} and opening it again, because fewer than three other replicas of its shard are running with data: {}",
         spec.id(),
         cause.toString());
+    ineligibleSpecs.add(spec);
     try {
       engines.reopenEngine(spec);
     } catch (EngineCorruptedException e) {
@@ -247,6 +276,7 @@ final class ReplicaStarter {
     LOGGER.error(
         "Rebuilding replica {} from its peers, because its data is corrupted", spec.id(), cause);
     rebuilds.increment();
+    ineligibleSpecs.remove(spec);
     loop.execute(() -> replication.discardReplica(spec));
     engines.replaceEngine(spec);
     startReplica(spec);

@@ -32,4 +32,14 @@ final class LogOpenerTest {
     assertThatThrownBy(() -> openAfterFailures(2, "Too many open files"))
         .isInstanceOf(UncheckedIOException.class);
   }
+
+  @Test
+  void deviceIsProbedUntilItsMediaErrorEnds() throws InterruptedException {
+    AtomicInteger attemptCount = new AtomicInteger();
+    LogOpener.waitForDevice(() -> {
+      throw new IOException(
+          attemptCount.incrementAndGet() <= 2 ? "Input/output error" : "Permission denied");
+    });
+    assertThat(attemptCount).hasValue(3);
+  }
 }
