@@ -29,6 +29,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Shard 1 loses its PREPARE in a forced recovery. Shards 0 and 2 must still agree. */
 @OneReplicaPerNode
@@ -113,6 +114,43 @@ final class ForcedRecoveryScenarioTest extends Scenario {
 
     for (int index : List.of(0, 1, 2, 4)) {
       assertThat(getReplica(1, index).findStatus().retainedSnapshots()).isEmpty();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F84: a holder serves its cut until it applies an entry of the new epoch",
+      withExceptions = DiscardedCutServedError.class)
+  void returningHolderRefusesToScanCutOfDiscardedHistory() {
+    HostedReplica holder = getReplica(1, 4);
+    retainExportCut(holder);
+    assertThat(countCommittedWrites(Y)).containsExactly(1);
+    Reply replyBeforeRecovery = callDirectly(holder, SCAN_CUT);
+    recoverFromBackups();
+    assertThat(countCommittedWrites(Y)).containsExactly(0);
+
+    // All peers are reachable. The delay keeps the holder's applied epoch at its old value.
+    holder.getNode().start();
+    while (holder.findStatus() == null) {
+      runForMillis(1);
+    }
+    delayApply(holder, 60);
+    Reply reply = callDirectly(holder, SCAN_CUT);
+    heal();
+
+    if (reply instanceof Reply.Rows) {
+      assertThat(reply).usingRecursiveComparison().isEqualTo(replyBeforeRecovery);
+      throw new DiscardedCutServedError();
+    }
+    assertThat(reply).isInstanceOf(Reply.Failed.class);
+  }
+
+  /** Distinguishes the expected failure from a failed assertion in the setup. */
+  private static final class DiscardedCutServedError extends AssertionError {
+    private static final long serialVersionUID = 1;
+
+    DiscardedCutServedError() {
+      super("ScanSnapshot returned the cut with a write that the forced recovery discarded");
     }
   }
 
