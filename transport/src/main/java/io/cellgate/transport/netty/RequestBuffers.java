@@ -1,5 +1,6 @@
 package io.cellgate.transport.netty;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.HashMap;
@@ -9,6 +10,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Limits the memory of the connections on which a node receives requests. Each thread of each
@@ -112,13 +114,40 @@ final class RequestBuffers {
   }
 
   private void grantFrames() {
-    while (!waitingFrames.isEmpty()
-        && (reservedBytes == 0
-            || reservedBytes + waitingFrames.firstEntry().getValue() <= limitBytes)) {
-      var frame = waitingFrames.pollFirstEntry();
-      reservedFrames.put(frame.getKey(), frame.getValue());
-      reservedBytes += frame.getValue();
-      frame.getKey().setWaitsForMemory(false);
+    for (var next = findGrantableConnection(); next != null; next = findGrantableConnection()) {
+      int frameBytes = requireNonNull(waitingFrames.remove(next));
+      reservedFrames.put(next, frameBytes);
+      reservedBytes += frameBytes;
+      next.setWaitsForMemory(false);
     }
+  }
+
+  /**
+   * Frames are granted in FIFO order, but a peer may reserve only half of the limit, or one frame.
+   * Other peers pass its waiting frames, so that its slow link does not block them.
+   */
+  private @Nullable NettyConnection findGrantableConnection() {
+    Set<String> skippedPeerIds = new HashSet<>();
+    for (var frame : waitingFrames.entrySet()) {
+      String peerId = frame.getKey().getPeerId();
+      if (skippedPeerIds.contains(peerId)) {
+        continue;
+      }
+      long peerBytes = sumReservedBytes(peerId);
+      if (peerBytes == 0 || peerBytes + frame.getValue() <= limitBytes / 2) {
+        return reservedBytes == 0 || reservedBytes + frame.getValue() <= limitBytes
+            ? frame.getKey()
+            : null;
+      }
+      skippedPeerIds.add(peerId);
+    }
+    return null;
+  }
+
+  private long sumReservedBytes(String peerId) {
+    return reservedFrames.entrySet().stream()
+        .filter(frame -> frame.getKey().getPeerId().equals(peerId))
+        .mapToLong(Map.Entry::getValue)
+        .sum();
   }
 }

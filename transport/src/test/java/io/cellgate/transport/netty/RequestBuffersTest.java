@@ -114,6 +114,27 @@ class RequestBuffersTest {
   }
 
   @Test
+  void unfinishedRequestsOfASlowPeerLeaveHalfOfTheLimitToOtherPeers() throws Exception {
+    int frameBytes = LIMIT_BYTES / 3;
+    NettyConnection healthy = openConnection("local");
+    NettyConnection marker = openConnection("remote");
+    for (int index = 0; index < 4; index++) {
+      NettyConnection slow = openConnection("remote");
+      // Its keepalives count as bytes of the frame, so the frame does not time out.
+      byte[] header = new ByteWriter().writeInt(frameBytes).toByteArray();
+      var _ =
+          loop.callAndWait(() -> slow.getChannel().writeAndFlush(Unpooled.wrappedBuffer(header)));
+    }
+    sendMessage(marker, 1);
+    assertThat(requestSizes.take()).isEqualTo(1);
+
+    sendMessage(healthy, frameBytes);
+
+    assertThat(requestSizes.poll(10 * Connection.LIVENESS_TIMEOUT_NANOS, NANOSECONDS))
+        .isEqualTo(frameBytes);
+  }
+
+  @Test
   void requestsAboveTheLimitArriveOneAtATime() throws Exception {
     List<Connection> clients = new ArrayList<>();
     for (String id : List.of("local", "remote", "local")) {
