@@ -3,7 +3,7 @@
 Model testers found these in 8202c94 and in its fixes. N is a bug with a reproduction on 8202c94. L, W, S, C, B and T come from older notes: lost data, wrong answers, security, crashes,
 broken promises and suspect tests. F is a later find of a tester, and X one that was made while fixing another.
 
-Of 243 files, 191 are fixed, 19 are open, 3 were not reproduced, and 30 break no promise.
+Of 253 files, 193 are fixed, 22 are open, 4 were not reproduced, and 34 break no promise.
 
 | Id | Bug | Verdict | Tests |
 |---|---|---|---|
@@ -106,8 +106,10 @@ Of 243 files, 191 are fixed, 19 are open, 3 were not reproduced, and 30 break no
 | [C9](C9-slow-disk-blocks-the-loop.md) | One slow disk makes the reads of its site time out | not reproduced | `SlowHostScenarioTest` |
 | [C10](C10-site-loss-on-slow-disks.md) | Reads time out after a site loss on slow disks | not reproduced | `SlowHostScenarioTest` |
 | [C11](C11-slow-host-stays-primary.md) | A slow host stays primary | breaks no promise | `SlowHostScenarioTest` |
+| [C13](C13-rebuild-over-slow-link.md) | A rebuild over 20 Mbit/s keeps disconnecting its peers | not reproduced |  |
 | [C16](C16-outcomes-accumulate.md) | With over 65,536 transactions in doubt, commit outcomes accumulate | fixed | `ResolveReportsTest` |
 | [C17](C17-statements-poll-shards-without-primary.md) | Statements poll each shard without a primary | breaks no promise |  |
+| [C18](C18-primaries-lost-under-cpu-starvation.md) | Primaries are lost with no fault under CPU starvation | breaks no promise |  |
 | [C19](C19-large-commit-holds-the-loop.md) | A large commit holds the event loop of all shards of a node | open | `ShardStateTest` |
 | [C20](C20-translated-errno.md) | With translated system messages, EIO is not recognized | fixed | `MediaErrorIT` |
 | [C21](C21-abandoned-index-build.md) | A unique index whose rebuild fails refuses new keys until an operator acts | fixed | `CatalogRepairTest` |
@@ -117,6 +119,7 @@ Of 243 files, 191 are fixed, 19 are open, 3 were not reproduced, and 30 break no
 | [B3](B3-power-loss-with-missing-host.md) | After a power loss everywhere, one missing host stops its shards | open | `UndetectableFaultTest` |
 | [B5](B5-cut-off-router-keeps-clients.md) | A router that is cut off keeps its clients | fixed | `CutOffRouterTest` |
 | [B6](B6-rolling-restart-closes-connections.md) | A rolling restart gives clients connection errors | breaks no promise |  |
+| [B7](B7-rolling-restart-on-saturated-hosts.md) | A rolling restart on saturated hosts refuses reads and writes | breaks no promise |  |
 | [B8](B8-slow-scans-fail-after-rows.md) | Slow scans fail after they have sent rows | fixed | `ScanRetentionScenarioTest` |
 | [B9](B9-transaction-limit-undocumented.md) | The manual names neither the limit of a transaction nor its error | fixed | `PrepareMemoryScenarioTest` |
 | [B10](B10-rebuilt-replica-looks-caught-up.md) | A rebuilt replica has the role `replica` while it is far behind | fixed | `StatusAssemblerTest` |
@@ -127,6 +130,7 @@ Of 243 files, 191 are fixed, 19 are open, 3 were not reproduced, and 30 break no
 | [B15](B15-no-shedding-during-recovery.md) | During a recovery, overload gives timeouts and not 9002 | open | `AdmissionControlTest` |
 | [B16](B16-conflicts-where-innodb-commits.md) | Error 1213 where InnoDB commits | breaks no promise |  |
 | [B17](B17-failed-build-keeps-clauses.md) | An ALTER TABLE whose index build fails keeps its other clauses | fixed | `IndexBuildTest` |
+| [B18](B18-shared-nodes-not-run-at-full-load.md) | Shared nodes have never run at 400,000 reads/s | breaks no promise |  |
 | [B19](B19-no-upgrade-steps.md) | The deployment manual has no upgrade steps | fixed | `CompatibilityIT` |
 | [T1](T1-site-loss-scenario-loosened.md) | The site-loss scenario allowed six slow reads | fixed | `ResilienceScenarioTest` |
 | [T4](T4-simulated-scans-limited.md) | Simulated SQL statements were limited to 8 shards after a failure | breaks no promise |  |
@@ -201,6 +205,11 @@ Of 243 files, 191 are fixed, 19 are open, 3 were not reproduced, and 30 break no
 | [F71](F71-slow-disk-delays-all-commits.md) | One slow disk delays the commits of all shards | fixed | `RouterWritesScenarioTest` |
 | [F72](F72-router-pause-rolls-back-commits.md) | After a short pause of a router, cross-shard commits get 1213 | fixed | `OverduePrepareScenarioTest` |
 | [F73](F73-indexed-time-beside-variable.md) | An indexed TIME column equals no string that depends on a variable | fixed | `TimeVariableTest` |
+| [F80](F80-storage-outage-exits-all-nodes.md) | A storage outage in which stat fails too makes every node exit | open | `LogOpenerTest` |
+| [F81](F81-bad-sector-stops-site-rebuild.md) | One bad sector on the preferred primary stops the rebuild of a site | fixed | `MediaErrorElectionIT` |
+| [F82](F82-resumed-router-serves-dropped-account.md) | A resumed router runs the reads and writes of a dropped account | open | `StaleAccountTest` |
+| [F83](F83-slow-router-holds-frame-reservations.md) | A router behind a slow link blocks the other sites' writes | fixed | `RequestBuffersTest` |
+| [F84](F84-returning-holder-serves-discarded-writes.md) | An export that resumes after a forced recovery completes with the discarded writes | open | `ForcedRecoveryScenarioTest` |
 | [X-commit](X-commit-damaged-index-is-omitted.md) | A dump or TRUNCATE during an index rebuild loses the index | fixed | `CatalogRepairTest` |
 | [X-commit](X-commit-duplicate-from-truncated-row.md) | An INSERT gets 1062 from a truncated row, and its transaction commits | fixed | `SchemaChangeScenarioTest` |
 | [X-export](X-export-old-checkpoint-is-unchecked.md) | A checkpoint of an earlier release resumes with a damaged MANIFEST | fixed | `RetainedSnapshotTest` |
@@ -249,6 +258,7 @@ Of 243 files, 191 are fixed, 19 are open, 3 were not reproduced, and 30 break no
 | [X-sql](X-sql-values-of-leads.md) | LOCATE, a TIME beside a variable, and skipped ids differ from MySQL | fixed | `ValuesIT` |
 | [X-status](X-status-index-out-of-range.md) | A message with a shard or replica index that is out of range halts the process | fixed | `MalformedMessageIT` |
 | [X-status](X-status-stopped-replica-is-starting.md) | A replica that stays stopped is reported as starting | fixed | `HistoryConflictIT` |
+| [X-verify](X-verify-default-rate-overloads-256-shards.md) | `verify` at its default rate fails on 256 shards | breaks no promise |  |
 | [X-verify](X-verify-outage-of-unwritten-shard.md) | On 256 shards, `verify` reports an outage of a shard that it did not write to | fixed | `VerifyCoverageIT` |
 
 ## Entries in another's file
@@ -259,42 +269,26 @@ Of 243 files, 191 are fixed, 19 are open, 3 were not reproduced, and 30 break no
 
 C2, C3, C6 and C12 were seen on 711bf83, and no longer showed when a model tester retried them on 8202c94.
 
-## No verdict yet
-
-These need idle machines or a bandwidth limit, and have not been tried again.
-
-| Id | Last seen |
-|---|---|
-| B7 | A rolling restart on saturated hosts refuses reads and writes |
-| B18 | Shared nodes have never run at 400,000 reads/s |
-| C13 | A rebuild over 20 Mbit/s keeps disconnecting its peers |
-| C18 | Primaries are lost with no fault at a very high load average |
-
 ## Leads
 
-Seen once, or by reading. None has been reproduced as a bug of its own.
+Seen once, or by reading. None has been reproduced as a bug of its own. The leads that were tried have X files.
 
 **Could lose data or answer wrongly**
-- With autocommit on, after a rollback that the driver hides and a failed `SAVEPOINT`, later writes commit one by one.
-- L2's check does not protect an intact replica that restarted before the conflict, gets a state transfer, or sees a reused term.
-- Processes that fail with EIO together rebuild together. Each keeps its old data in `damaged`.
-- A foreign engine of an earlier release is adopted if the log lacks its last entry. Checkpoints of earlier releases resume without N21's check.
-- A clone of a running machine, with its memory, is not refused. Concurrent `replace-node` commands could split the peers; five attempts did not.
-- A peer's position far in the future is trusted.
-- The simulator takes its exemption for W3 from the router's own limit, so it cannot find a wrong one.
-- Differences from MySQL: `LOCATE` with combining characters, a numeric variable in `CONCAT` beside a `TIME`, skipped explicit ids within one `INSERT`, and 9 of the 21 pairs
-  of `MySqlDefectIT`, which a second model did not accept as contradictions of MySQL.
+- After a failover login, Connector/J throws the error of its own queries from `commit()`. With 9002 injected there, the manual's loop still ended, because `rollback()` failed; a loop that ignores that would retry an unknown outcome.
+- A forwarded `KILL QUERY` that arrives after its 9004 could interrupt a later statement.
+- Nine seeds of the differential test differ and have no test, and one of them is not analysed (W8).
 
 **Could crash, hang or refuse**
-- In no process budget on nodes: arriving messages, the sum of send queues, `ExecuteAndPrepare` between pages, cross-shard outcomes and the visits of deadlock probes.
-  On routers: the sum of small buffers, savepoints and warnings. One account's cursors can take all descriptors, and sockets that never log in all connections.
-- w waiters on a row with h shared holders cost w x h probe steps. A scan at `REPEATABLE READ` can chase ascending inserts until 1205. An internal retry becomes the youngest transaction.
-- Large PREPAREs of a shard without quorum may fill the budget of healthy shards.
-- PREPARE, USE and SHOW CUT ignore `KILL QUERY`.
-- When certificates expire while running, no node metric warns, and `drain` fails. A clock that is a day behind should refuse all peers over TLS.
-- Concurrent `fault lag` commands overwrite each other.
+- [node-allocations.md](../node-allocations.md) and [router-allocations.md](../router-allocations.md) list what is charged to no budget. One account can take all connections of a router.
+- Two slow routers, or one request over 1/32 of the heap, can still hold a node's budget of arriving requests (F83). The timeout of a dead connection could abort the large requests of its restarted router.
+- On a node with several replicas, one that reopens after EIO is unverified, so with a site down its shard has no primary (like B2).
+- A router's pause of 1.8 s rolls back its open transactions with "a primary failed". Two UPDATEs of several pages that scan disjoint rows in opposite directions got 1213 in 8 of 177 runs.
+- Writes of 50 kB waited 6 s beside larger ones on their shard. If the service account's directory in `/dev/shm` exists, a start as root writes data files that the account cannot open.
 
-**Not run on the fixed code:** 100,000 simulator seeds, all mutants together, a hold of two hours, and sysbench or Hibernate under faults.
+**Not run on the fixed code:** 100,000 simulator seeds (45,000 passed on 189ecf2e), the ten mutants that name an integration test, and a hold of two hours. Of the other 119 mutants, 117 were caught on 189ecf2e,
+and two after their patch or test was repaired. `StatementCutIT` failed in 1 of 11 repetitions, with 1213, when an overloaded machine caused elections in its cluster (C18).
 
-**Fixes that no second tester has run on real processes:** N3, N9, N15, N25, N33, N37, N39, N43, N48, N56, N57, N59, N64, N67, N71, C16, C21, C22, F1, F2, F4 to F6, F12, F14, F18,
-F27, F28, F49, and most X entries. Testers read most of those changes. Several others were tried only with their original reproduction.
+**Fixes that no second tester has run on real processes:** C16, C22 with a lost host, F26's partial fix, F80, F81, F83, X-nodes-limits-per-replica, X-status-index-out-of-range, X-nodes-prepares-in-doubt's partial fix,
+X-nodes-overlays-stall-event-loop, X-routers-small-allocations in part, X-routers-concurrent-fault-commands, X-session-show-warnings-looks-like-rollback, X-schema-id-waiter-gets-outdated-error,
+X-export-resume-without-work-directory and X-recovery-root-start-blocks-service-account. N15, N25, F6, F54, F58, F68 and F73 were tried only with their original reproduction.
+No second reader has checked the changed `ConnectionMemoryTest` of `SHOW WARNINGS`, or the setup of `recoveryReleasesRetainedSnapshots`.

@@ -11,4 +11,4 @@ The run also took two minutes to start: 4,096 `EXPLAIN` statements ran one after
 
 **Wrong guess.** `read_mode = 'primary'` was not the cause of the round trips: `EXPLAIN` checks the catalog in every mode.
 
-**Cost.** On many shards, a measured outage is up to about 5 s too long.
+**Cost.** On many shards, a measured outage is about 5 s too long, and 5 s more for each turn of that shard whose client meets a dead router.
