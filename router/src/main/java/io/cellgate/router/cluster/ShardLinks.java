@@ -28,6 +28,7 @@ public final class ShardLinks {
   private final EventLoop loop;
   private final List<NodeLink> links;
   private final int localMask;
+  private final PrimaryWaitQueue primaryWaitQueue;
   private long primaryBudgetNanoTime;
 
   ShardLinks(
@@ -45,6 +46,7 @@ public final class ShardLinks {
                 new NodeLink(replica.id(), loop, network, monitor.getClock(), onNotification))
             .toList();
     this.localMask = getSiteMask(monitor.getSite());
+    this.primaryWaitQueue = new PrimaryWaitQueue(loop, this::canCallPrimary);
     this.primaryBudgetNanoTime = loop.nanoTime();
   }
 
@@ -55,6 +57,16 @@ public final class ShardLinks {
   public @Nullable NodeLink findPrimary() {
     int primaryIndex = monitor.getRoute(shard).primaryIndex();
     return primaryIndex < 0 ? null : links.get(primaryIndex);
+  }
+
+  /** Returns false if no primary is known, or if a call to it would fail without being sent. */
+  public boolean canCallPrimary() {
+    NodeLink primary = findPrimary();
+    return primary != null && !primary.isBackingOff();
+  }
+
+  public PrimaryWaitQueue getPrimaryWaitQueue() {
+    return primaryWaitQueue;
   }
 
   /**

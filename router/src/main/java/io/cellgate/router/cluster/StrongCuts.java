@@ -30,6 +30,8 @@ public final class StrongCuts {
   /** Limits a loop's rounds to all shards to 5,000 requests per second. */
   private static final long ROUND_INTERVAL_NANOS_PER_SHARD = MICROSECONDS.toNanos(200);
 
+  private record Retry(long deadlineNanoTime, Consumer<StrongCut> callback) {}
+
   private final ClusterClient client;
   private final EventLoop loop;
   private final List<Integer> allShards;
@@ -78,7 +80,7 @@ public final class StrongCuts {
 
   /** Asks the primary of {@code shard} until it answers, or {@code timeoutNanos} has passed. */
   void askShard(int shard, long timeoutNanos, Consumer<StrongCut> callback) {
-    askMissingShards(List.of(shard), Map.of(), loop.nanoTime() + timeoutNanos, callback);
+    queues.get(shard).addRetry(new Retry(loop.nanoTime() + timeoutNanos, callback));
   }
 
   private void askMissingShards(
@@ -97,9 +99,12 @@ public final class StrongCuts {
           merged.putAll(cut.limitByShard());
           askMissingShards(missing, merged, deadlineNanoTime, callback);
         };
-    // Aligned, so that the retries of all callers share their requests.
-    long delayNanos = RETRY_INTERVAL_NANOS - Math.floorMod(loop.nanoTime(), RETRY_INTERVAL_NANOS);
-    loop.schedule(delayNanos, () -> startRound(missing, onCut));
+    scheduleRetry(() -> startRound(missing, onCut));
+  }
+
+  /** Aligns {@code task}, so that the retries of all callers share their requests. */
+  private void scheduleRetry(Runnable task) {
+    loop.schedule(RETRY_INTERVAL_NANOS - Math.floorMod(loop.nanoTime(), RETRY_INTERVAL_NANOS), task);
   }
 
   private void startFullRound() {
@@ -148,11 +153,38 @@ public final class StrongCuts {
   private final class ShardQueue {
     private final int shard;
     private List<Round> rounds = new ArrayList<>();
+    private List<Retry> retries = new ArrayList<>();
     private int outstandingCount;
     private long lastSendNanoTime;
 
     ShardQueue(int shard) {
       this.shard = shard;
+    }
+
+    void addRetry(Retry retry) {
+      if (loop.nanoTime() - retry.deadlineNanoTime() >= 0) {
+        retry.callback().accept(createCut(Map.of()));
+        return;
+      }
+      retries.add(retry);
+      if (retries.size() == 1) {
+        scheduleRetry(this::startRetryRound);
+      }
+    }
+
+    /** One round serves all retries that were added before it began. */
+    private void startRetryRound() {
+      List<Retry> recipients = retries;
+      retries = new ArrayList<>();
+      startRound(
+          List.of(shard),
+          cut -> {
+            if (cut.limitByShard().isEmpty()) {
+              recipients.forEach(this::addRetry);
+            } else {
+              recipients.forEach(retry -> retry.callback().accept(cut));
+            }
+          });
     }
 
     void addRound(Round round) {

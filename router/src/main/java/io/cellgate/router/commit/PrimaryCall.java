@@ -1,5 +1,6 @@
 package io.cellgate.router.commit;
 
+import io.cellgate.router.cluster.ShardLinks;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -155,13 +156,16 @@ final class PrimaryCall {
     if (deadlineNanoTime == null) {
       deadlineNanoTime = now + TIMEOUT_NANOS;
     }
+    ShardLinks links = client.getLinks(participant.shard);
     if (now - deadlineNanoTime > 0) {
       callback.accept(
           new Reply.Failed(
               timeoutError,
               "Refused: shard " + participant.shard + " " + cause + "; nothing was written"));
-    } else {
+    } else if (participant.opened || links.canCallPrimary()) {
       client.getLoop().schedule(delayNanos, this::send);
+    } else {
+      links.getPrimaryWaitQueue().addWaiter(deadlineNanoTime, transaction::isInterrupted, this::send);
     }
   }
 }

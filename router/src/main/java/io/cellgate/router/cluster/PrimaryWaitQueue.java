@@ -1,0 +1,52 @@
+package io.cellgate.router.cluster;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.cellgate.core.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/** The calls of one event loop that wait for a shard's primary. They share one timer. */
+public final class PrimaryWaitQueue {
+  private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
+
+  private record Waiter(long deadlineNanoTime, BooleanSupplier isInterrupted, Runnable task) {}
+
+  private final EventLoop loop;
+  private final BooleanSupplier hasPrimary;
+  private List<Waiter> waiters = new ArrayList<>();
+
+  PrimaryWaitQueue(EventLoop loop, BooleanSupplier hasPrimary) {
+    this.loop = loop;
+    this.hasPrimary = hasPrimary;
+  }
+
+  /** Runs {@code task} once and later: with a primary, after the deadline, or on an interrupt. */
+  public void addWaiter(long deadlineNanoTime, BooleanSupplier isInterrupted, Runnable task) {
+    enqueue(new Waiter(deadlineNanoTime, isInterrupted, task));
+  }
+
+  private void enqueue(Waiter waiter) {
+    waiters.add(waiter);
+    if (waiters.size() == 1) {
+      loop.schedule(POLL_INTERVAL_NANOS, this::releaseWaiters);
+    }
+  }
+
+  private void releaseWaiters() {
+    List<Waiter> candidates = waiters;
+    waiters = new ArrayList<>();
+    boolean releasesAll = hasPrimary.getAsBoolean();
+    long now = loop.nanoTime();
+    for (Waiter waiter : candidates) {
+      if (releasesAll
+          || now - waiter.deadlineNanoTime() > 0
+          || waiter.isInterrupted().getAsBoolean()) {
+        waiter.task().run();
+      } else {
+        enqueue(waiter);
+      }
+    }
+  }
+}
