@@ -1,5 +1,6 @@
 package io.cellgate.node;
 
+import io.cellgate.node.service.GrowthLimit;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -38,6 +39,9 @@ public final class Node {
   private static final long MIN_MAINTENANCE_INTERVAL_NANOS = MILLISECONDS.toNanos(80);
   private static final long MAX_MAINTENANCE_INTERVAL_NANOS = MILLISECONDS.toNanos(150);
 
+  /** Open transactions are measured again once they have grown by this fraction of their limit. */
+  private static final int TRANSACTION_GROWTH_DIVISOR = 4;
+
   private final Map<String, Replica> replicasById = new LinkedHashMap<>();
   private final Multiplexer multiplexer;
   private final NodeResources resources;
@@ -69,6 +73,7 @@ public final class Node {
             new SliceQueue(loop),
             new RowCache(limits.historyBytes()),
             NodeBudgets.create(limits.historyBytes(), loop.nanoTime()),
+            new GrowthLimit(limits.getOpenTransactionBytes() / TRANSACTION_GROWTH_DIVISOR, this::limitTransactionMemory),
             new RecoveryBudget(),
             new NodeReporter(loop, clock),
             new CoalescedTimer(
@@ -127,7 +132,7 @@ public final class Node {
   private void runMaintenance() {
     resources.recoveryBudget().startRun();
     replicasById.values().forEach(Replica::scheduleMaintenance);
-    limitTransactionMemory();
+    resources.transactionGrowth().enforceNow();
     resources.reporter().reportIfOverdue();
   }
 

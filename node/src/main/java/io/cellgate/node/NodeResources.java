@@ -1,5 +1,6 @@
 package io.cellgate.node;
 
+import io.cellgate.node.service.GrowthLimit;
 import io.cellgate.core.position.PositionClock;
 import io.cellgate.core.runtime.CoalescedTimer;
 import io.cellgate.core.runtime.Counters;
@@ -23,6 +24,7 @@ record NodeResources(
     SliceQueue applyQueue,
     RowCache rowCache,
     NodeBudgets budgets,
+    GrowthLimit transactionGrowth,
     RecoveryBudget recoveryBudget,
     NodeReporter reporter,
     CoalescedTimer maintenanceTimer,

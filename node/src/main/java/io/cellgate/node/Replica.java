@@ -115,6 +115,9 @@ public final class Replica {
             log,
             state,
             scope.openAccount(node.budgets().history()),
+            scope.openAccount(node.budgets().loggedOutcomes()),
+            scope.openAccount(node.budgets().probeVisits()),
+            node.transactionGrowth(),
             node.programs(),
             node.primaryQueue(),
             limits,
@@ -264,6 +267,7 @@ public final class Replica {
         .setUsedBytes(
             state.getVersions().getMemoryBytes()
                 + (primary == null ? 0 : primary.getUnappliedBytes()));
+    context.loggedOutcomeMemory().setUsedBytes(state.getOutcomes().getLoggedBytes());
     engineWriter.recordBacklog();
   }
 

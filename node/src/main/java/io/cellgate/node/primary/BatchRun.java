@@ -111,6 +111,20 @@ final class BatchRun {
   }
 
   private void runBatch() {
+    runWithinBudget(this::runFromStart);
+  }
+
+  /** Runs {@code step}, unless the node first rolls this transaction back to free memory. */
+  private void runWithinBudget(Runnable step) {
+    context.transactionGrowth().enforceIfExceeded();
+    if (equals(transaction.running)) {
+      long previousBytes = transaction.getRetainedBytes();
+      step.run();
+      context.transactionGrowth().recordGrowth(transaction.getRetainedBytes() - previousBytes);
+    }
+  }
+
+  private void runFromStart() {
     stopWaiting();
     discardParts();
     if (!call.connection().isWritable() && term.hasRecentLargeResult()) {
@@ -232,19 +246,16 @@ final class BatchRun {
       completeBatch(view, List.of(page), null);
     } else {
       view.keepWrites(request.batch());
-      context.primaryQueue().enqueue(context.loop().guardTask(() -> runNextPart(parts)));
+      context.primaryQueue().enqueue(context.loop().guardTask(() -> runWithinBudget(() -> runNextPart(parts))));
     }
   }
 
   /** On any obstacle the page starts again in one piece, so splitting changes no outcome. */
   private void runNextPart(SplitPage parts) {
-    if (!equals(transaction.running)) {
-      return;
-    }
     TransactionView view = new TransactionView(context, term, transaction);
     Page part = tryRunPart(parts.getNextPart(), view);
     if (part == null) {
-      runBatch();
+      runFromStart();
     } else {
       completePart(parts, view, part);
     }

@@ -1,7 +1,6 @@
 package io.cellgate.node.primary;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.node.service.NodeContext;
@@ -11,9 +10,7 @@ import io.cellgate.transport.protocol.Request.DeadlockProbe;
 import io.cellgate.transport.protocol.TransactionId;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.SplittableRandom;
 
 /**
@@ -29,28 +26,23 @@ import java.util.SplittableRandom;
  * make w × h edges. The probe of a holder finds a cycle with one wide step without that delay.
  */
 final class DeadlockDetector {
-  /** A probe visits a transaction once in this time, or it would multiply in others' cycles. */
-  private static final long VISIT_RETENTION_NANOS = SECONDS.toNanos(1);
-
   /** Cycles that are no longer than this are found by any member's probe, and so at once. */
   private static final int INITIAL_HOPS = 8;
 
   private static final int MAX_NARROW_STEP_EDGES = 16;
-
-  private record Visit(long probeId, TransactionId transactionId) {}
 
   private record Step(OpenTransaction waiter, DeadlockProbe probe) {}
 
   private final NodeContext context;
   private final PrimaryTerm term;
   private final WideStepLimit wideSteps;
-  private Set<Visit> visits = new HashSet<>();
-  private Set<Visit> previousVisits = new HashSet<>();
+  private final ProbeVisits visits;
 
   DeadlockDetector(NodeContext context, PrimaryTerm term) {
     this.context = context;
     this.term = term;
     this.wideSteps = new WideStepLimit(context.loop());
+    this.visits = new ProbeVisits(context.loop(), context.probeVisitMemory());
   }
 
   /** Searches for a cycle through {@code waiter}, which waits for a lock here. */
@@ -145,26 +137,13 @@ final class DeadlockDetector {
     }
   }
 
-  /** Returns false, and adds nothing, if {@code probe} has visited {@code transaction} before. */
+  /** Returns false, and adds nothing, if {@code probe} may not visit {@code transaction}. */
   private boolean addStep(Deque<Step> steps, OpenTransaction transaction, DeadlockProbe probe) {
-    boolean wasIdle = visits.isEmpty() && previousVisits.isEmpty();
-    Visit visit = new Visit(probe.id(), transaction.owner.id);
-    if (previousVisits.contains(visit) || !visits.add(visit)) {
+    if (!visits.tryAddVisit(probe.id(), transaction.owner.id)) {
       return false;
-    }
-    if (wasIdle) {
-      context.loop().schedule(VISIT_RETENTION_NANOS, this::expireVisits);
     }
     steps.add(new Step(transaction, probe));
     return true;
-  }
-
-  private void expireVisits() {
-    previousVisits = visits;
-    visits = new HashSet<>();
-    if (!previousVisits.isEmpty()) {
-      context.loop().schedule(VISIT_RETENTION_NANOS, this::expireVisits);
-    }
   }
 
   private DeadlockProbe createProbe(TransactionId initiator, int remainingHops) {

@@ -1,5 +1,6 @@
 package io.cellgate.node.primary;
 
+import io.cellgate.node.service.RequestMemory;
 import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.node.service.Call;
@@ -20,16 +21,18 @@ final class DirectPrepare {
   private final PrimaryTerm term;
   private final CommitParticipant commits;
   private final LockTable locks;
+  private final RequestMemory requestMemory;
   private final Call call;
   private final Request.ExecuteAndPrepare request;
   private final OpenTransaction transaction;
 
   DirectPrepare(
-      NodeContext context, PrimaryTerm term, Call call, Request.ExecuteAndPrepare request) {
+      NodeContext context, PrimaryTerm term, RequestMemory requestMemory, Call call, Request.ExecuteAndPrepare request) {
     this.context = context;
     this.term = term;
     this.commits = term.getCommits();
     this.locks = term.getLocks();
+    this.requestMemory = requestMemory;
     this.call = call;
     this.request = request;
     this.transaction =
@@ -45,13 +48,32 @@ final class DirectPrepare {
     if (commits.isDeposed()) {
       call.reply(new Reply.Unavailable(false));
     } else if (commits.hasRecord(id) || !tryExecute(request.works().get(pageIndex))) {
-      locks.releaseAll(transaction.owner);
-      commits.queryStatus(call, new Request.GetTransactionStatus(id, true));
+      abortAttempt();
     } else if (pageIndex + 1 < request.works().size()) {
-      context.loop().executeAfterIo(() -> runPagesFrom(pageIndex + 1));
+      schedulePage(pageIndex + 1);
     } else {
       commits.commit(call, transaction, id, request.participants(), new byte[0]);
     }
+  }
+
+  /** The transaction is not among the open ones, so its writes count as part of its request. */
+  private void schedulePage(int pageIndex) {
+    Runnable releaseMemory = requestMemory.tryReserve(Math.toIntExact(transaction.getRetainedBytes()));
+    if (releaseMemory == null) {
+      abortAttempt();
+      return;
+    }
+    context
+        .loop()
+        .executeAfterIo(() -> {
+          releaseMemory.run();
+          runPagesFrom(pageIndex);
+        });
+  }
+
+  private void abortAttempt() {
+    locks.releaseAll(transaction.owner);
+    commits.queryStatus(call, new Request.GetTransactionStatus(request.commitId(), true));
   }
 
   private boolean tryExecute(ShardRequest work) {

@@ -84,7 +84,7 @@ public final class PrimaryTerm {
     switch (request) {
       case Request.Execute execute -> executeBatch(call, execute);
       case Request.ExecuteAndPrepare prepare ->
-          new DirectPrepare(context, this, call, prepare).runPagesFrom(0);
+          new DirectPrepare(context, this, requestMemory, call, prepare).runPagesFrom(0);
       case Request.Commit commit -> commit(call, commit);
       case Request.Resolve resolve -> commits.resolveForRouter(resolve);
       case Request.GetTransactionStatus queryStatus -> commits.queryStatus(call, queryStatus);
@@ -153,6 +153,7 @@ public final class PrimaryTerm {
               request.snapshot(),
               context.log().getCommitted().position());
       transactions.put(new TransactionKey(call.connection(), request.owner()), transaction);
+      context.transactionGrowth().recordGrowth(EMPTY_TRANSACTION_BYTES);
     }
     new BatchRun(context, this, transaction, call, request).start();
   }

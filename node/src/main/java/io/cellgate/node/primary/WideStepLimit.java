@@ -1,13 +1,12 @@
 package io.cellgate.node.primary;
 
+import io.cellgate.node.service.RecentKeySet;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.cellgate.node.service.ReplicaScope;
 import io.cellgate.replication.consensus.RateLimiter;
 import io.cellgate.transport.protocol.TransactionId;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
 import java.util.Set;
 
 /**
@@ -17,17 +16,21 @@ import java.util.Set;
  */
 final class WideStepLimit {
   private static final long EDGE_INTERVAL_NANOS = MICROSECONDS.toNanos(20);
-  private static final int MAX_KEY_COUNT = 8192;
+  private static final int MAX_QUEUED_STEPS = 8192;
+
+  /** Each primary can queue this many steps, even if the others have filled the node's queue. */
+  private static final int RESERVED_STEPS_PER_PRIMARY = 16;
 
   /** The step of the probes of {@code initiator} through one lock wait. */
   record Key(TransactionId initiator, TransactionId waiter, LockRequest awaitedLock) {}
 
   private final ReplicaScope loop;
   private final Set<Key> queuedKeys = new HashSet<>();
-  private final SequencedSet<Key> permittedKeys = new LinkedHashSet<>();
+  private final RecentKeySet permittedKeys;
 
   WideStepLimit(ReplicaScope loop) {
     this.loop = loop;
+    this.permittedKeys = loop.getBudgets().permittedProbeSteps();
   }
 
   boolean isQueued(Key key) {
@@ -42,18 +45,20 @@ final class WideStepLimit {
       edgeRate.consume(edgeCount);
       return true;
     }
-    if (!permittedKeys.contains(key) && queuedKeys.size() < MAX_KEY_COUNT && queuedKeys.add(key)) {
+    if (!permittedKeys.containsKey(key) && hasQueueCapacity() && queuedKeys.add(key)) {
       loop.acquirePermit(
           loop.getBudgets().wideProbeSteps(),
           permit -> {
             queuedKeys.remove(key);
-            permittedKeys.add(key);
-            if (permittedKeys.size() > MAX_KEY_COUNT) {
-              permittedKeys.removeFirst();
-            }
+            permittedKeys.addKey(key);
             loop.schedule(edgeCount * EDGE_INTERVAL_NANOS, permit::cancel);
           });
     }
-    return permittedKeys.remove(key);
+    return permittedKeys.removeKey(key);
+  }
+
+  private boolean hasQueueCapacity() {
+    return queuedKeys.size() < RESERVED_STEPS_PER_PRIMARY
+        || loop.getBudgets().wideProbeSteps().getWaitingCount() < MAX_QUEUED_STEPS;
   }
 }

@@ -17,6 +17,10 @@ public final class ConcurrencyLimit {
     return availableCount == 0;
   }
 
+  public int getWaitingCount() {
+    return waiting.size();
+  }
+
   /** A request for a permit. Cancelling it releases the permit, or ends the wait for it. */
   final class Permit implements Cancellable {
     private final Consumer<Permit> onGranted;

@@ -14,12 +14,15 @@ import io.cellgate.replication.consensus.RateLimiter;
  * @param requests large requests that are not answered yet
  * @param waitingReads reads that wait for a position or for an outcome
  * @param commitOutcomes the outcomes and outputs of recent single-shard commits
+ * @param loggedOutcomes the outcomes of cross-shard commits, and fences; above it, writes wait
+ * @param probeVisits the transactions that recent deadlock probes have visited
  * @param snapshotOverlays the versions that retained snapshots keep in memory
  * @param unflushedLog applied entries that a restart would replay; above it, engines are flushed
  * @param blockingTasks threads for the replicas' disk work. The log's writer is not among them, so
  *     that it never waits for one
  * @param stateImports replicas that receive their shard's whole state
  * @param wideProbeSteps deadlock probes that pass from one waiter to many holders
+ * @param permittedProbeSteps those of them that got a permit and have not used it
  * @param wideProbeEdgeRate the edges of such steps that need no permit
  * @param mediumWriteRate the writes of medium transactions that overtake waiting bulk writes
  * @param stateSendRate the bytes of the states that this node sends
@@ -33,6 +36,8 @@ public record NodeBudgets(
     MemoryBudget requests,
     MemoryBudget waitingReads,
     MemoryBudget commitOutcomes,
+    MemoryBudget loggedOutcomes,
+    MemoryBudget probeVisits,
     MemoryBudget snapshotOverlays,
     MemoryBudget unflushedLog,
     ConcurrencyLimit blockingTasks,
@@ -41,6 +46,7 @@ public record NodeBudgets(
     ConcurrencyLimit snapshotCopies,
     ConcurrencyLimit stateImports,
     ConcurrencyLimit wideProbeSteps,
+    RecentKeySet permittedProbeSteps,
     RateLimiter wideProbeEdgeRate,
     RateLimiter mediumWriteRate,
     RateLimiter stateSendRate) {
@@ -53,6 +59,12 @@ public record NodeBudgets(
   private static final int MAX_STATE_IMPORTS = 8;
   private static final long WIDE_PROBE_EDGES_PER_SECOND = 25_000;
   private static final long STATE_SEND_BYTES_PER_SECOND = 64 << 20;
+
+  /** Over twice the visits that wide steps can make in the 2 s for which they are kept. */
+  private static final long MIN_PROBE_VISIT_BYTES = 32 << 20;
+
+  /** Granting this many permits takes over 2 s, and a waiter repeats its probe within 0.8 s. */
+  private static final int MAX_PERMITTED_PROBE_STEPS = 8192;
 
   /** Over the 7 s of history, that rate takes about a tenth of its budget. */
   private static final int MEDIUM_WRITE_FILL_SECONDS = 64;
@@ -69,6 +81,8 @@ public record NodeBudgets(
         new MemoryBudget(memoryBytes),
         new MemoryBudget(Math.max(memoryBytes, MIN_SMALL_OBJECT_BYTES)),
         new MemoryBudget(Math.max(memoryBytes / 2, MIN_SMALL_OBJECT_BYTES)),
+        new MemoryBudget(Math.max(memoryBytes, MIN_SMALL_OBJECT_BYTES)),
+        new MemoryBudget(Math.max(memoryBytes / 4, MIN_PROBE_VISIT_BYTES)),
         new MemoryBudget(memoryBytes),
         new MemoryBudget(MAX_UNFLUSHED_LOG_BYTES),
         new ConcurrencyLimit(MAX_BLOCKING_TASKS),
@@ -77,6 +91,7 @@ public record NodeBudgets(
         new ConcurrencyLimit(MAX_SNAPSHOT_COPIES),
         new ConcurrencyLimit(MAX_STATE_IMPORTS),
         new ConcurrencyLimit(1),
+        new RecentKeySet(MAX_PERMITTED_PROBE_STEPS),
         new RateLimiter(WIDE_PROBE_EDGES_PER_SECOND, nanoTime),
         new RateLimiter(memoryBytes / MEDIUM_WRITE_FILL_SECONDS, nanoTime),
         new RateLimiter(STATE_SEND_BYTES_PER_SECOND, nanoTime));

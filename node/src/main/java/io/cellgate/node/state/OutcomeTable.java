@@ -21,6 +21,9 @@ public final class OutcomeTable {
   /** The heap of a single-shard outcome, beyond its output. */
   private static final int OVERHEAD_BYTES = 128;
 
+  /** An estimate of the heap of a cross-shard outcome, in a cluster of 256 shards. */
+  private static final int LOGGED_OUTCOME_BYTES = 192;
+
   /** Cross-shard outcomes and fences. Replicated state, which only a log entry deletes. */
   private final Map<TransactionId, LoggedOutcome> logged = new LinkedHashMap<>();
 
@@ -58,6 +61,10 @@ public final class OutcomeTable {
   /** Returns the cross-shard outcomes and the fences, roughly oldest first. */
   public Collection<LoggedOutcome> getLogged() {
     return logged.values();
+  }
+
+  public long getLoggedBytes() {
+    return (long) logged.size() * LOGGED_OUTCOME_BYTES;
   }
 
   void addSingleShard(TransactionId id, long position, byte[] output) {
