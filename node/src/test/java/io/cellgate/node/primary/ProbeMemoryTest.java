@@ -47,6 +47,7 @@ class ProbeMemoryTest {
     runAllTasks();
 
     assertThat(createKeys(1).filter(key -> second.tryAcquire(key, 100)).count()).isEqualTo(STEP_COUNT);
+    runAllTasks();
     // The first step gets the free permit at once.
     assertThat(createKeys(0).filter(key -> first.tryAcquire(key, 100)).count()).isOne();
   }

@@ -1,5 +1,8 @@
 package io.cellgate.router.cluster;
 
+import io.cellgate.transport.protocol.NodeLink;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cellgate.core.runtime.EventLoop;
@@ -11,20 +14,20 @@ import java.util.function.BooleanSupplier;
 public final class PrimaryWaitQueue {
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
 
-  private record Waiter(long deadlineNanoTime, BooleanSupplier isInterrupted, Runnable task) {}
+  private record Waiter(@Nullable NodeLink refusingPrimary, long deadlineNanoTime, BooleanSupplier isInterrupted, Runnable task) {}
 
   private final EventLoop loop;
-  private final BooleanSupplier hasPrimary;
+  private final Supplier<@Nullable NodeLink> findPrimary;
   private List<Waiter> waiters = new ArrayList<>();
 
-  PrimaryWaitQueue(EventLoop loop, BooleanSupplier hasPrimary) {
+  PrimaryWaitQueue(EventLoop loop, Supplier<@Nullable NodeLink> findPrimary) {
     this.loop = loop;
-    this.hasPrimary = hasPrimary;
+    this.findPrimary = findPrimary;
   }
 
-  /** Runs {@code task} once and later: with a primary, after the deadline, or on an interrupt. */
-  public void addWaiter(long deadlineNanoTime, BooleanSupplier isInterrupted, Runnable task) {
-    enqueue(new Waiter(deadlineNanoTime, isInterrupted, task));
+  /** Runs {@code task} once and later: with a primary other than {@code refusingPrimary}, after the deadline, or on an interrupt. */
+  public void addWaiter(@Nullable NodeLink refusingPrimary, long deadlineNanoTime, BooleanSupplier isInterrupted, Runnable task) {
+    enqueue(new Waiter(refusingPrimary, deadlineNanoTime, isInterrupted, task));
   }
 
   private void enqueue(Waiter waiter) {
@@ -37,10 +40,10 @@ public final class PrimaryWaitQueue {
   private void releaseWaiters() {
     List<Waiter> candidates = waiters;
     waiters = new ArrayList<>();
-    boolean releasesAll = hasPrimary.getAsBoolean();
+    NodeLink primary = findPrimary.get();
     long now = loop.nanoTime();
     for (Waiter waiter : candidates) {
-      if (releasesAll
+      if ((primary != null && !primary.equals(waiter.refusingPrimary()))
           || now - waiter.deadlineNanoTime() > 0
           || waiter.isInterrupted().getAsBoolean()) {
         waiter.task().run();

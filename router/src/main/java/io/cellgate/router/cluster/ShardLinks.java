@@ -46,7 +46,7 @@ public final class ShardLinks {
                 new NodeLink(replica.id(), loop, network, monitor.getClock(), onNotification))
             .toList();
     this.localMask = getSiteMask(monitor.getSite());
-    this.primaryWaitQueue = new PrimaryWaitQueue(loop, this::canCallPrimary);
+    this.primaryWaitQueue = new PrimaryWaitQueue(loop, this::findCallablePrimary);
     this.primaryBudgetNanoTime = loop.nanoTime();
   }
 
@@ -59,10 +59,10 @@ public final class ShardLinks {
     return primaryIndex < 0 ? null : links.get(primaryIndex);
   }
 
-  /** Returns false if no primary is known, or if a call to it would fail without being sent. */
-  public boolean canCallPrimary() {
+  /** Returns null if no primary is known, or if a call to it would fail without being sent. */
+  public @Nullable NodeLink findCallablePrimary() {
     NodeLink primary = findPrimary();
-    return primary != null && !primary.isBackingOff();
+    return primary == null || primary.isBackingOff() ? null : primary;
   }
 
   public PrimaryWaitQueue getPrimaryWaitQueue() {
@@ -74,9 +74,9 @@ public final class ShardLinks {
    * do not show that, since its site's tracker may be down.
    */
   @Nullable NodeLink findResponsivePrimary() {
-    NodeLink primary = findPrimary();
+    NodeLink primary = findCallablePrimary();
     boolean isLost = monitor.isStalled(shard) && !monitor.getRoute(shard).hasResponsivePrimary();
-    return primary == null || primary.isBackingOff() || isLost ? null : primary;
+    return isLost ? null : primary;
   }
 
   /** Returns false if reports are only late, as after a pause of this router. */

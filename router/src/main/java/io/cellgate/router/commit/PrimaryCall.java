@@ -1,5 +1,6 @@
 package io.cellgate.router.commit;
 
+import java.util.function.LongConsumer;
 import io.cellgate.router.cluster.ShardLinks;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -35,6 +36,9 @@ final class PrimaryCall {
 
   static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(20);
 
+  private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(15);
+  private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(160);
+
   /** Larger requests wait for a full connection, whose overflow would end all its transactions. */
   private static final int MAX_SMALL_ARGUMENT_BYTES = 64 << 10;
 
@@ -48,6 +52,7 @@ final class PrimaryCall {
   private final Consumer<Reply> callback;
   private @Nullable Long deadlineNanoTime;
   private boolean isDeadlineExtended;
+  private long backoffNanos = MIN_BACKOFF_NANOS;
 
   PrimaryCall(
       ClusterClient client,
@@ -74,6 +79,9 @@ final class PrimaryCall {
     if (link == null) {
       retryOrFail();
       return;
+    }
+    if (!link.equals(participant.link)) {
+      backoffNanos = MIN_BACKOFF_NANOS;
     }
     participant.link = link;
     TransactionId commitId = commits ? client.createId() : null;
@@ -123,7 +131,7 @@ final class PrimaryCall {
 
   private void waitForConnection() {
     retryUntilTimeout(
-        WRITABLE_POLL_NANOS,
+        _ -> client.getLoop().schedule(WRITABLE_POLL_NANOS, this::send),
         ClusterError.OVERLOADED,
         "has more requests from this router than the network carries");
   }
@@ -140,7 +148,7 @@ final class PrimaryCall {
     if (participant.opened) {
       callback.accept(new Reply.Failed(createLostPrimaryError(participant.shard)));
     } else {
-      retryUntilTimeout(RETRY_DELAY_NANOS, ClusterError.NO_PRIMARY, "has no reachable primary");
+      retryUntilTimeout(this::waitForPrimary, ClusterError.NO_PRIMARY, "has no reachable primary");
     }
   }
 
@@ -151,21 +159,32 @@ final class PrimaryCall {
             + " failed or moved; try restarting transaction");
   }
 
-  private void retryUntilTimeout(long delayNanos, ClusterError timeoutError, String cause) {
+  /** Backs off from a replica that keeps refusing, and retries at once if the route changes. */
+  private void waitForPrimary(long timeoutNanoTime) {
+    ShardLinks links = client.getLinks(participant.shard);
+    NodeLink primary = links.findCallablePrimary();
+    long wakeupNanoTime = timeoutNanoTime;
+    if (primary != null) {
+      long now = client.getLoop().nanoTime();
+      wakeupNanoTime = now + Math.min(backoffNanos, timeoutNanoTime - now);
+      backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
+    }
+    links.getPrimaryWaitQueue().addWaiter(primary == null ? null : participant.link, wakeupNanoTime, transaction::isInterrupted, this::send);
+  }
+
+  /** Fails the call, or passes its deadline to {@code scheduleRetry}. */
+  private void retryUntilTimeout(LongConsumer scheduleRetry, ClusterError timeoutError, String cause) {
     long now = client.getLoop().nanoTime();
     if (deadlineNanoTime == null) {
       deadlineNanoTime = now + TIMEOUT_NANOS;
     }
-    ShardLinks links = client.getLinks(participant.shard);
     if (now - deadlineNanoTime > 0) {
       callback.accept(
           new Reply.Failed(
               timeoutError,
               "Refused: shard " + participant.shard + " " + cause + "; nothing was written"));
-    } else if (participant.opened || links.canCallPrimary()) {
-      client.getLoop().schedule(delayNanos, this::send);
     } else {
-      links.getPrimaryWaitQueue().addWaiter(deadlineNanoTime, transaction::isInterrupted, this::send);
+      scheduleRetry.accept(deadlineNanoTime);
     }
   }
 }

@@ -1,5 +1,8 @@
 package io.cellgate.simulation.scenario;
 
+import static io.cellgate.core.shard.IsolationLevel.READ_COMMITTED;
+import static io.cellgate.simulation.workload.CounterProgram.Action.INCREMENT;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.error.ClusterError;
@@ -34,6 +37,25 @@ final class PrimaryWaitScenarioTest extends Scenario {
     heal();
     simulation.waitForSessions();
     assertThat(resumed).map(SessionRecord::getError).containsOnlyNulls();
+  }
+
+  /** The primary refuses new transactions for 2 s, while it waits for an open one. */
+  @Test
+  void refusedStatementsBackOffAndFollowTheNewPrimary() {
+    ScriptedTransaction open = new ScriptedTransaction(simulation, getRouter("a").findGateway(), READ_COMMITTED);
+    assertThat(open.run(INCREMENT, 0, 0)).isEqualTo("0");
+    long idleEventCount = countEventsOfOneSecond();
+    getReplica(0, 0).execute(replica -> replica.transferPrimary(2));
+    runForMillis(200);
+    List<SessionRecord> sessions = startSessions(planRead(Mode.COMMIT, X));
+    runForMillis(500);
+    long eventCount = countEventsOfOneSecond() - idleEventCount;
+    open.close();
+
+    assertThat(sessions).noneMatch(SessionRecord::isFinished);
+    assertThat(eventCount).isLessThan(20L * SESSION_COUNT);
+    runForMillis(500);
+    assertThat(sessions).allMatch(session -> session.isFinished() && session.getError() == null);
   }
 
   private List<SessionRecord> startSessions(SessionPlan plan) {
