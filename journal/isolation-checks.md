@@ -28,7 +28,7 @@ acknowledged before the holder sends COMMIT.
 - With 256 shards, SQL on a secondary index made a router exceed the limit of 100,000 events a second. The first guess was deadlock probes,
   which went to shards that had already answered: 5,918 messages in that second. Fixing that did not suffice. The rest is about 100 statements over
   all shards that resume together after a power loss; each also polls every shard without a primary every 20 ms. The polling remains. SQL sessions
-  now keep the bound of 8 shards for each statement that the other sessions have.
+  now keep the bound of 8 shards for each statement that the other sessions have. [T4](bugs/T4-simulated-scans-limited.md) has what changed later.
 - Three of about 3,700 seeds stepped a wall clock during a suspension, and broke a lease or the staleness bound. A step back cancels the only
   evidence of a suspension, which is outside the clock assumption, so the simulator now undoes it when the machine resumes.
 - Some older mutants are found later than before: `lookup-keeps-floor` at seed 907 (144 before), `resolve-keeps-floor` at 1,447 (25), and

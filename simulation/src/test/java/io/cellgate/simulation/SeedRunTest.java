@@ -1,5 +1,6 @@
 package io.cellgate.simulation;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.simulation.cluster.ClusterConfig;
@@ -53,6 +54,18 @@ final class SeedRunTest {
   @Test
   void clusterOf256ShardsOnSixNodesPasses() {
     assertPassed(SeedRun.run(1, 256, 2, null));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "T4: many statements over all shards take a node of 213 replicas over the event limit",
+      withExceptions = AssertionError.class)
+  void longSnapshotsOf256ShardsOnSixNodesStayWithinTheEventLimit() {
+    SeedRun.Result result = SeedRun.run(7, 256, 2, null);
+    if (result.failure() != null && !result.failure().toString().contains("events in one second")) {
+      throw new IllegalStateException("Seed 7 failed for another reason", result.failure());
+    }
+    assertPassed(result);
   }
 
   @ParameterizedTest

@@ -51,7 +51,14 @@ public final class SqlTable {
   /** For each shard, a value of the shard key that hashes to it. */
   private final long[] slots;
 
-  public SqlTable(int shardCount) {
+  /**
+   * A condition on the index reads every shard, which takes a node with many replicas over the limit
+   * on events. See journal/bugs/T4-*.md.
+   */
+  private final boolean allowsIndex;
+
+  public SqlTable(int shardCount, boolean hasSharedNodes) {
+    allowsIndex = !hasSharedNodes || shardCount <= PlanGenerator.MAX_SHARDS_PER_SCAN;
     slots = new long[shardCount];
     for (int shard = 0; shard < shardCount; shard++) {
       while (ShardHash.getShard(SqlType.ofValue(0L), slots[shard], shardCount) != shard) {
@@ -93,8 +100,7 @@ public final class SqlTable {
 
   /** Returns a condition for the rows of {@code statement}, on the primary key or on the index. */
   String formatCondition(Statement statement, boolean prefersIndex) {
-    // A condition on the index reads every shard.
-    boolean usesIndex = prefersIndex && slots.length <= PlanGenerator.MAX_SHARDS_PER_SCAN;
+    boolean usesIndex = prefersIndex && allowsIndex;
     List<String> terms = new ArrayList<>();
     statement
         .operations()

@@ -27,7 +27,7 @@ public final class ScriptedSql implements RowSink {
 
   private final Simulation simulation;
   private final Gateway gateway;
-  private final SqlTable planner = new SqlTable(1);
+  private final SqlTable planner = new SqlTable(1, /* hasSharedNodes= */ false);
   private Transaction transaction;
   private String result;
 
