@@ -30,12 +30,35 @@ B is an eighth of the heap. A replica's part of a shared budget follows the rule
 | Bytes in the injected links of routers | B / 2, and at least 128 KiB each | The connection stops reading |
 | Smaller requests and replies | About 2 MiB for each connection, and 16,384 connections | Reads wait; connections are refused |
 | Messages between replicas | One arriving and about 1 MiB and one message queued, for each peer. Not charged | The sender waits |
-| Probe steps that wait for a permit | 16,384 small keys for each primary. Not charged | The probe is repeated |
-| Visits of deadlock probes | The steps of the last 2 s; 75,000 a second to many holders. Not charged | |
-| Writes of `ExecuteAndPrepare` between pages | Those that began in the last three iterations of the loop, each within one transaction's limit. Charged at the PREPARE | |
-| Growth of open transactions | What the loop allocates between two maintenance runs, 80 to 150 ms. Charged then | |
-| Cross-shard outcomes and fences | The commits of about 25 s, [also with a shard down](outcome-collection.md). Not charged | |
+| Probe steps that wait for a permit | 8,192, and 16 for each primary; 8,192 unused permits | The probe is repeated |
+| Visits of deadlock probes | B / 4, and at least 32 MiB | The probe stops, and is repeated |
+| Writes of `ExecuteAndPrepare` between pages | Charged with the unanswered requests | The router runs the statement as an ordinary transaction |
+| Growth of open transactions | A quarter of their limit, checked before each run of a program | They are measured and rolled back at once |
+| The one program that is running | One transaction's limit | 1197 |
+| Cross-shard outcomes and fences | B. They last about 25 s, [also with a shard down](outcome-collection.md) | Writes on the node's primaries wait, and then get 9002 |
 | Keys of PREPAREs that an earlier release logged | That log. Not charged | |
+
+## Worst cases
+
+All are computed from estimated object sizes. A node with 213 replicas has a heap of 2 GiB (B = 256 MiB) and can lead all of them. One with a single replica has 1 GiB (B = 128 MiB).
+"Before" is without the [fix](bugs/X-nodes-uncharged-allocations.md).
+
+| Allocation | Before | 213 replicas | One replica |
+|---|---|---|---|
+| Open transactions, with their growth and the running program | The limit, and 150 MB for each GB/s that the loop allocates | 384 MiB | 224 MiB |
+| The first 512 empty transactions of each primary, not charged | The same | 135 MiB; 27 MiB with the usual 43 primaries | 0.6 MiB |
+| Writes of `ExecuteAndPrepare` between pages | Up to 64 MiB for each request of three iterations | Within the 384 MiB of requests | Within 128 MiB |
+| Probe steps, at 350 bytes | 5.5 MiB for each primary: 1.1 GiB | 7 MiB; 65 MiB with distinct keys of 3 KiB | 6 MiB; 54 MiB |
+| Probe visits, at 96 bytes | 183 MiB for each million steps a second | 96 MiB | 32 MiB |
+| Outcomes, at 192 bytes | 46 MiB for each 10,000 applied commits a second; unbounded while participants get no report of each other | 384 MiB | 128 MiB |
+| Messages between replicas, at about 6 MiB for each peer | The same | 30 MiB, with five peers | 24 MiB |
+| Keys of PREPAREs of an earlier release | The same | Less than that release held, with the values | The same |
+
+What the heap still does not bound:
+
+- The buffers of connections follow from the topology. They reach B with about 43 peers, or 128 router threads, whose connections are all full.
+- A follower cannot refuse an outcome, nor can a participant without writes, or a primary that must fence. These count toward the budget, but only the nodes that admit the writes can stop them.
+- The budgets are independent, and their sum exceeds the heap. No load has filled them all at once.
 
 ## Attempts to end a node
 
@@ -50,5 +73,3 @@ One run each on real processes, on a busy machine: six nodes with heaps of 256 M
 | Cross-shard INSERTs that 60 indexes, or a default of 16 KB, multiply | No exit with the indexes | No exit with the default |
 | Commits on most of 48 shards for 45 s, 48 connections, heaps of 128 MiB | | No exit, with 107,000 outcomes per node |
 | 1,000 waiters behind 1,000 shared locks, default heap | No exit, but the primary [stepped down](bugs/X-nodes-shared-holders-depose-primary.md) | It stays |
-
-The rows that say "not charged" are bounded by the node's own speed or by the topology, not by its heap. A much faster machine with a small heap could exceed them.

@@ -25,7 +25,7 @@ So the limit of 8 shards is gone for one replica per node, which the test suite 
 
 Changing the simulator's task delay by 0.1 to 0.4 µs shows what any change of the code can do to a seed.
 
-| Seed and layout, with SQL over all shards | Busiest second of a process, in thousands | What it consists of |
+| Seed and layout, without the limit of 8 shards | Busiest second of a process, in thousands | What it consists of |
 |---|---|---|
 | 1, 1,280 nodes | 89, 89, 85 | Replies and reports that a router receives |
 | 1, six nodes | 104, 86, 81, 88, 129 | The statements that waited through an outage resume together: up to 38,000 `Execute` requests and 25,000 deadlock probes on one node |

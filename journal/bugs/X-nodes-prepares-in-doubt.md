@@ -19,3 +19,14 @@ The second commit then succeeded in two runs.
 
 A node's primaries can hold three limits, where they held two. A commit that starts while no primary is known gets 1213 at once. The locks of a PREPARE in doubt must stay, so the budget can still fill: after several outages that overlap, or if
 open transactions commit with a primary whose quorum has full disks. Commits beyond it get 9002.
+
+## Options for the rest
+
+These were reasoned about, and not built. A PREPARE in doubt may have committed, so it cannot be dropped.
+
+| Option | Why not |
+|---|---|
+| Release the values of overdue PREPAREs, and count only their keys | It would pass the test, whose values have 1 MiB. But a key costs 160 bytes and its length, so with rows of 100 bytes the budget lasts only 1.6 times as long |
+| Do not count overdue PREPAREs | Followers must hold their keys, so a refusal becomes an exit of several nodes |
+| Replace their keys by one range | Reads and writes of other rows on the healthy shard would wait for the outage |
+| Keep their keys on disk | Every read and lock request would search them, on the event loop. That changes the read path, the lock table and the stored format |

@@ -1,6 +1,5 @@
 package io.cellgate.node;
 
-import io.cellgate.node.service.GrowthLimit;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -13,6 +12,7 @@ import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.core.topology.Topology;
 import io.cellgate.node.primary.RecoveryBudget;
 import io.cellgate.node.read.ReadQueue;
+import io.cellgate.node.service.GrowthLimit;
 import io.cellgate.node.service.NodeBudgets;
 import io.cellgate.node.service.ProgramRunner;
 import io.cellgate.node.service.ReplicaScope;
@@ -73,7 +73,9 @@ public final class Node {
             new SliceQueue(loop),
             new RowCache(limits.historyBytes()),
             NodeBudgets.create(limits.historyBytes(), loop.nanoTime()),
-            new GrowthLimit(limits.getOpenTransactionBytes() / TRANSACTION_GROWTH_DIVISOR, this::limitTransactionMemory),
+            new GrowthLimit(
+                limits.getOpenTransactionBytes() / TRANSACTION_GROWTH_DIVISOR,
+                this::limitTransactionMemory),
             new RecoveryBudget(),
             new NodeReporter(loop, clock),
             new CoalescedTimer(

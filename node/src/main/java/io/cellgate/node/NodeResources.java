@@ -1,6 +1,5 @@
 package io.cellgate.node;
 
-import io.cellgate.node.service.GrowthLimit;
 import io.cellgate.core.position.PositionClock;
 import io.cellgate.core.runtime.CoalescedTimer;
 import io.cellgate.core.runtime.Counters;
@@ -8,6 +7,7 @@ import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.topology.Topology;
 import io.cellgate.node.primary.RecoveryBudget;
 import io.cellgate.node.read.ReadQueue;
+import io.cellgate.node.service.GrowthLimit;
 import io.cellgate.node.service.NodeBudgets;
 import io.cellgate.node.service.ProgramRunner;
 import io.cellgate.node.service.SliceQueue;

@@ -63,7 +63,10 @@ public final class Simulation {
 
   /** Creates a table, and makes all sessions run as SQL on it. Call it before the first session. */
   public void useSql() {
-    SqlTable table = new SqlTable(getShardCount(), cluster.getConfig().nodesPerSite() != ClusterConfig.ONE_REPLICA_PER_NODE);
+    SqlTable table =
+        new SqlTable(
+            getShardCount(),
+            cluster.getConfig().nodesPerSite() != ClusterConfig.ONE_REPLICA_PER_NODE);
     AtomicReference<@Nullable String> problem = new AtomicReference<>("CREATE TABLE has no answer");
     table.createTable(
         cluster.getGateways().getFirst(),

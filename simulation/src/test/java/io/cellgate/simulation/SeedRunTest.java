@@ -1,6 +1,5 @@
 package io.cellgate.simulation;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.simulation.cluster.ClusterConfig;
@@ -13,6 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The fixed, quick set of seeds. bin/simulate runs any other range. */
 final class SeedRunTest {
@@ -58,7 +58,8 @@ final class SeedRunTest {
 
   @Test
   @ExpectedToFail(
-      value = "T4: many statements over all shards take a node of 213 replicas over the event limit",
+      value =
+          "T4: many statements over all shards take a node of 213 replicas over the event limit",
       withExceptions = AssertionError.class)
   void longSnapshotsOf256ShardsOnSixNodesStayWithinTheEventLimit() {
     SeedRun.Result result = SeedRun.run(7, 256, 2, null);

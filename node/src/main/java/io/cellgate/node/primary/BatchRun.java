@@ -246,7 +246,9 @@ final class BatchRun {
       completeBatch(view, List.of(page), null);
     } else {
       view.keepWrites(request.batch());
-      context.primaryQueue().enqueue(context.loop().guardTask(() -> runWithinBudget(() -> runNextPart(parts))));
+      context
+          .primaryQueue()
+          .enqueue(context.loop().guardTask(() -> runWithinBudget(() -> runNextPart(parts))));
     }
   }
 

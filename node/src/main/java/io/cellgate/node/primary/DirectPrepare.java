@@ -1,10 +1,10 @@
 package io.cellgate.node.primary;
 
-import io.cellgate.node.service.RequestMemory;
 import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.node.service.Call;
 import io.cellgate.node.service.NodeContext;
+import io.cellgate.node.service.RequestMemory;
 import io.cellgate.node.state.Suspension;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
@@ -27,7 +27,11 @@ final class DirectPrepare {
   private final OpenTransaction transaction;
 
   DirectPrepare(
-      NodeContext context, PrimaryTerm term, RequestMemory requestMemory, Call call, Request.ExecuteAndPrepare request) {
+      NodeContext context,
+      PrimaryTerm term,
+      RequestMemory requestMemory,
+      Call call,
+      Request.ExecuteAndPrepare request) {
     this.context = context;
     this.term = term;
     this.commits = term.getCommits();
@@ -58,7 +62,8 @@ final class DirectPrepare {
 
   /** The transaction is not among the open ones, so its writes count as part of its request. */
   private void schedulePage(int pageIndex) {
-    Runnable releaseMemory = requestMemory.tryReserve(Math.toIntExact(transaction.getRetainedBytes()));
+    Runnable releaseMemory =
+        requestMemory.tryReserve(Math.toIntExact(transaction.getRetainedBytes()));
     if (releaseMemory == null) {
       abortAttempt();
       return;

@@ -36,7 +36,9 @@ final class ProbeVisits {
     boolean wasIdle = visits.isEmpty() && previousVisits.isEmpty();
     Visit visit = new Visit(probeId, transactionId);
     long usedBytes = memory.getUsedBytes() + VISIT_BYTES;
-    if (usedBytes > memory.getLimitBytes(1) || previousVisits.contains(visit) || !visits.add(visit)) {
+    if (usedBytes > memory.getLimitBytes(1)
+        || previousVisits.contains(visit)
+        || !visits.add(visit)) {
       return false;
     }
     memory.setUsedBytes(usedBytes);

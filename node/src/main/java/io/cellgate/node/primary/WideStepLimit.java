@@ -1,8 +1,8 @@
 package io.cellgate.node.primary;
 
-import io.cellgate.node.service.RecentKeySet;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
+import io.cellgate.node.service.RecentKeySet;
 import io.cellgate.node.service.ReplicaScope;
 import io.cellgate.replication.consensus.RateLimiter;
 import io.cellgate.transport.protocol.TransactionId;

@@ -46,7 +46,8 @@ class ProbeMemoryTest {
     createKeys(1).forEach(key -> second.tryAcquire(key, 100));
     runAllTasks();
 
-    assertThat(createKeys(1).filter(key -> second.tryAcquire(key, 100)).count()).isEqualTo(STEP_COUNT);
+    assertThat(createKeys(1).filter(key -> second.tryAcquire(key, 100)).count())
+        .isEqualTo(STEP_COUNT);
     runAllTasks();
     // The first step gets the free permit at once.
     assertThat(createKeys(0).filter(key -> first.tryAcquire(key, 100)).count()).isOne();
@@ -61,14 +62,17 @@ class ProbeMemoryTest {
     int maxVisitCount = VISIT_BUDGET_BYTES / ProbeVisits.VISIT_BYTES;
 
     assertThat(addVisits(primaries.get(0), maxVisitCount + 1)).isEqualTo(maxVisitCount);
-    assertThat(addVisits(primaries.get(1), maxVisitCount)).isEqualTo(maxVisitCount / (2 * PRIMARY_COUNT));
+    assertThat(addVisits(primaries.get(1), maxVisitCount))
+        .isEqualTo(maxVisitCount / (2 * PRIMARY_COUNT));
     runAllTasks();
     assertThat(addVisits(primaries.get(1), maxVisitCount)).isEqualTo(maxVisitCount);
   }
 
   private static long addVisits(ProbeVisits visits, int probeCount) {
     TransactionId id = new TransactionId(1, 1);
-    return IntStream.range(0, probeCount).filter(probeId -> visits.tryAddVisit(probeId, id)).count();
+    return IntStream.range(0, probeCount)
+        .filter(probeId -> visits.tryAddVisit(probeId, id))
+        .count();
   }
 
   private static Stream<WideStepLimit.Key> createKeys(int primaryIndex) {

@@ -104,7 +104,8 @@ public final class StrongCuts {
 
   /** Aligns {@code task}, so that the retries of all callers share their requests. */
   private void scheduleRetry(Runnable task) {
-    loop.schedule(RETRY_INTERVAL_NANOS - Math.floorMod(loop.nanoTime(), RETRY_INTERVAL_NANOS), task);
+    loop.schedule(
+        RETRY_INTERVAL_NANOS - Math.floorMod(loop.nanoTime(), RETRY_INTERVAL_NANOS), task);
   }
 
   private void startFullRound() {

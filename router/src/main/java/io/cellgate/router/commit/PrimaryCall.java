@@ -1,7 +1,5 @@
 package io.cellgate.router.commit;
 
-import java.util.function.LongConsumer;
-import io.cellgate.router.cluster.ShardLinks;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -9,6 +7,7 @@ import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.router.cluster.ClusterClient;
+import io.cellgate.router.cluster.ShardLinks;
 import io.cellgate.transport.protocol.NodeLink;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Reply.Outcome;
@@ -17,6 +16,7 @@ import io.cellgate.transport.protocol.TransactionId;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -169,11 +169,18 @@ final class PrimaryCall {
       wakeupNanoTime = now + Math.min(backoffNanos, timeoutNanoTime - now);
       backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
     }
-    links.getPrimaryWaitQueue().addWaiter(primary == null ? null : participant.link, wakeupNanoTime, transaction::isInterrupted, this::send);
+    links
+        .getPrimaryWaitQueue()
+        .addWaiter(
+            primary == null ? null : participant.link,
+            wakeupNanoTime,
+            transaction::isInterrupted,
+            this::send);
   }
 
   /** Fails the call, or passes its deadline to {@code scheduleRetry}. */
-  private void retryUntilTimeout(LongConsumer scheduleRetry, ClusterError timeoutError, String cause) {
+  private void retryUntilTimeout(
+      LongConsumer scheduleRetry, ClusterError timeoutError, String cause) {
     long now = client.getLoop().nanoTime();
     if (deadlineNanoTime == null) {
       deadlineNanoTime = now + TIMEOUT_NANOS;

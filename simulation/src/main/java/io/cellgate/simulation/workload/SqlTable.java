@@ -52,8 +52,8 @@ public final class SqlTable {
   private final long[] slots;
 
   /**
-   * A condition on the index reads every shard, which takes a node with many replicas over the limit
-   * on events. See journal/bugs/T4-*.md.
+   * A condition on the index reads every shard, which takes a node with many replicas over the
+   * limit on events. See journal/bugs/T4-*.md.
    */
   private final boolean allowsIndex;
 

@@ -25,7 +25,8 @@ import org.junit.jupiter.api.Test;
 /** Bursts and backlogs on nodes whose budgets are 1 MiB, and 2 MiB for open transactions. */
 final class AllocationScenarioTest extends Scenario {
   private static final int BUDGET_BYTES = 1 << 20;
-  private static final int VALUES_PER_BUDGET = BUDGET_BYTES / (CounterProgram.LARGE_VALUE_BYTES / 5);
+  private static final int VALUES_PER_BUDGET =
+      BUDGET_BYTES / (CounterProgram.LARGE_VALUE_BYTES / 5);
   private static final int OUTCOMES_PER_BUDGET = BUDGET_BYTES / 192;
   private static final int CLIENT_COUNT = 50;
 
@@ -101,7 +102,9 @@ final class AllocationScenarioTest extends Scenario {
                 (first.contains(sender) && second.contains(receiver))
                     || (second.contains(sender) && first.contains(receiver))));
     List<String> results = List.of();
-    for (int count = 0; count < 2 * OUTCOMES_PER_BUDGET && !results.contains("error 9002"); count += CLIENT_COUNT) {
+    for (int count = 0;
+        count < 2 * OUTCOMES_PER_BUDGET && !results.contains("error 9002");
+        count += CLIENT_COUNT) {
       results = incrementOnBothShards();
       runForMillis(200);
     }

@@ -2,7 +2,6 @@ package io.cellgate.simulation.scenario;
 
 import static io.cellgate.core.shard.IsolationLevel.READ_COMMITTED;
 import static io.cellgate.simulation.workload.CounterProgram.Action.INCREMENT;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.error.ClusterError;
@@ -12,6 +11,7 @@ import io.cellgate.simulation.workload.SessionPlan.Mode;
 import io.cellgate.simulation.workload.SessionRecord;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -42,7 +42,8 @@ final class PrimaryWaitScenarioTest extends Scenario {
   /** The primary refuses new transactions for 2 s, while it waits for an open one. */
   @Test
   void refusedStatementsBackOffAndFollowTheNewPrimary() {
-    ScriptedTransaction open = new ScriptedTransaction(simulation, getRouter("a").findGateway(), READ_COMMITTED);
+    ScriptedTransaction open =
+        new ScriptedTransaction(simulation, getRouter("a").findGateway(), READ_COMMITTED);
     assertThat(open.run(INCREMENT, 0, 0)).isEqualTo("0");
     long idleEventCount = countEventsOfOneSecond();
     getReplica(0, 0).execute(replica -> replica.transferPrimary(2));
