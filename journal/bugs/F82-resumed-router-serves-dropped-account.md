@@ -1,8 +1,6 @@
 # F82: A resumed router runs the reads and writes of a dropped account
 
-Verdict: open. Test: `StaleAccountTest.droppedAccountCannotReadWhileRefreshIsDelayed`, `StaleAccountTest.droppedAccountCannotWriteWhileRefreshIsDelayed`
-
-Known issue: a router that was paused or cut off during `DROP USER` or `REVOKE` applies the old rights until its next catalog refresh succeeds, so the account can still read current rows and commit writes there. Before you rely on the change, stop that router or keep clients away from it until it refuses the account.
+Verdict: fixed. Test: `StaleAccountTest`, `AccountFreshnessTest`, `PausedRouterAccountIT`
 
 Found by a model tester, in a recorded history with a paused site. A router got SIGSTOP, another ran `DROP USER`, and 8 s later the first got SIGCONT, with statements waiting on the account's open connections.
 A `SELECT` returned a row written 6 s after the drop, and an `INSERT` committed (4 of 4 attempts; without the pause, error 1142 in 4 of 4). The connections got 1142 when tried 1.5 s after the resume.
@@ -10,15 +8,30 @@ In a partition, the cut-off router accepted a login 3 s after the drop, and afte
 `REVOKE` was not tried; it depends on the same check.
 
 **Cause.** `SessionState.hasAccess` uses the cached catalog with no bound on its age. For plain reads and writes, the timer of `CatalogRefresher` renews it, and a late or failed refresh has no effect on the check.
-The tests hold that periodic read for 7 s after the drop, and let all other catalog reads succeed. They do not cover login.
 
-**No fix has been tried.** The bug was found too late to test one.
+**Fix.** `CatalogCache` records when its last successful read started: once for any read, and once for reads from a primary or with at most 500 ms of staleness.
+The age is the larger advance of the router's cut, which jumps when a partition heals, and of its clock, with the time that a suspended machine missed.
+A request of an account other than root needs an age of at most 2 s. Replica reads and logins use the first record, so they need no primary. Writes, and reads of the newest rows, use the second.
+From 1.25 s a request starts a read without waiting for it. Those that wait share reads, and every 50 ms a further one goes to a random shard, since each shard has the catalog.
 
-**Fix to try.** Record the monotonic time at which the last successful refresh started. If it is older than a few seconds, let a non-root statement or login refresh first, where `AccessControl.needsAccountsAtToken` is checked (execute and prepare). Traps, from reading the code:
+A login on stale replicas could use an old password, and would keep its rights after the partition. So its password hash is compared again, at the next read of the second kind, and the connection is closed if it differs.
+An open long snapshot continues if the read fails: its account was allowed to read those rows, and a dump must outlast a partition.
 
-- A fix must not refuse reads in a site loss. Refresh from replicas, at a cut that the read itself would accept. `CatalogCache.refresh` tries a primary first, for up to 2 s, and fails with `NO_PRIMARY` unless its predicate accepts the replicas' catalog.
-- The periodic refresh accepts a cut up to 5 s old, so its success does not prove fresh rights. A session that allows staler reads must keep them while that refresh fails. Comparing the catalog's cut with the read's cut may be safer than a timer. Writes need a primary anyway, and can check there.
-- Record the start of the refresh, not its end: a reply from before the pause can arrive after it. For the same reason, a statement must not wait on a refresh that began before the pause. Record it also when the catalog is unchanged.
-- After a resume, all connections need the refresh at once. Share one new read, and keep statement timeouts and `KILL` effective during the wait.
-- A write that passed the check and then waits for a primary through a partition can still commit late. It needs another check before it is retried or committed.
-- The monotonic clock advances during SIGSTOP, but may not while a machine is suspended.
+On real processes with 3 shards, requests were sent 1 to 7.5 s after a drop or a change of password:
+
+| Fault | b7c6b2fb | Now |
+|---|---|---|
+| Router paused for 3 or 8 s | 14 of 14 statements ran; 5 of 7 logins | 1142 for all; 1045 for all |
+| Site cut off for 5 s | 3 of 4 writes committed; 4 of 4 connections with the old password read after the heal | No write committed; 3 logins succeeded, and were closed after the heal |
+
+In the partition, replica reads sent up to 2.6 s after the drop were still answered. No router can know of the drop there, and refusing them would refuse reads in every failover.
+
+With 1 and with 3 shards, a site was killed, paused or cut off, or a primary's node paused, beside the same traffic from root and from another account. None of that account's 19,000 reads, 940 logins
+and 2,700 writes failed. Its slowest read took 26 to 102 ms in the eight runs, and root's 31 to 84 ms, on a machine with a load average over 200.
+
+**Rejected.** One record for all requests either makes reads wait for elections, or lets a write through for 7 s of a partition.
+A second check before a retry or commit cannot stop a request that is already in the network. MySQL also checks rights only at the start of a statement.
+
+**Cost.** One more point read per second on each router of a cluster with accounts, and a clock read for each of their statements. On a router that has been cut off for 7 s, only root can log in,
+open the status page, or see and kill other accounts' connections. By reading: a DDL transaction that stays in doubt for over about 5 s blocks catalog reads, and with them every account but root, until it resolves.
+A connection that logs in during a failover is closed if its password changes before the router has confirmed it. `USE` still relies on the cached accounts, and tells only whether a database exists.

@@ -51,6 +51,11 @@ public interface Cluster {
     return false;
   }
 
+  /** Returns how much time the monotonic clock may have missed, as in a suspended machine. */
+  default long getMissedNanos() {
+    return 0;
+  }
+
   /**
    * Runs {@code listener} on this loop after each forced recovery of a shard, which may have
    * discarded anything that was read or written before. It can also run when the router starts.

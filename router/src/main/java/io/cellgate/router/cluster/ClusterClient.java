@@ -187,6 +187,11 @@ public final class ClusterClient implements Cluster {
   }
 
   @Override
+  public long getMissedNanos() {
+    return monitor.getClock().getMissedNanos();
+  }
+
+  @Override
   public void addDataLossListener(Runnable listener) {
     monitor.addDataLossListener(() -> loop.execute(listener));
   }

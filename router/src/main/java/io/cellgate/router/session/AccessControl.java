@@ -1,6 +1,7 @@
 package io.cellgate.router.session;
 
 import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.shard.CutOptions;
 import io.cellgate.core.shard.LockMode;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.AccessLevel;
@@ -10,6 +11,7 @@ import io.cellgate.sql.ast.SessionStatement;
 import io.cellgate.sql.ast.ShowStatement;
 import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.catalog.Account;
+import io.cellgate.sql.catalog.CatalogCache.Staleness;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +46,30 @@ public final class AccessControl {
     }
     AccessLevel required = getRequiredLevel(statement, state.getUser());
     return required != null && (required != AccessLevel.READ_ONLY || !state.hasAccess(required));
+  }
+
+  /** Returns false for DDL too, which reads the newest accounts itself. */
+  static boolean usesCachedAccounts(Statement statement, SessionState state) {
+    return !(statement instanceof DdlStatement)
+        && getRequiredLevel(statement, state.getUser()) != null;
+  }
+
+  /** The accounts must be as current as the rows, and no more, or a failover would delay reads. */
+  static Staleness getAccountStaleness(Statement statement, SessionState state) {
+    TransactionState transaction = state.transaction;
+    if (statement instanceof SessionStatement.Begin begin && begin.consistentSnapshot()) {
+      return Staleness.CURRENT;
+    }
+    if (transaction.hasFixedCut()) {
+      return Staleness.REPLICA_READ;
+    }
+    boolean usesPrimaries =
+        (transaction.readsPrimaries()
+                || getRequiredLevel(statement, state.getUser()) == AccessLevel.READ_WRITE)
+            && state.hasAccess(AccessLevel.READ_WRITE);
+    return usesPrimaries || state.getSettings().replicaRecency == CutOptions.Recency.STRONG
+        ? Staleness.CURRENT
+        : Staleness.REPLICA_READ;
   }
 
   private static boolean takesOnlySharedLocks(Select select) {

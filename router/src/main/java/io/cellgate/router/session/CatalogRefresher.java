@@ -6,6 +6,7 @@ import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.sql.catalog.CatalogCache;
+import io.cellgate.sql.catalog.CatalogCache.Staleness;
 import io.cellgate.sql.catalog.DdlExecutor;
 import io.cellgate.sql.catalog.UniqueIndexRebuilder;
 import org.slf4j.Logger;
@@ -15,8 +16,8 @@ import org.slf4j.LoggerFactory;
 final class CatalogRefresher {
   private static final Logger LOGGER = LoggerFactory.getLogger(CatalogRefresher.class);
 
-  /** Bounds how long this router honours an account that another router dropped or restricted. */
-  private static final long INTERVAL_NANOS = SECONDS.toNanos(1);
+  /** Without a fault, a change of accounts on another router arrives within this interval. */
+  static final long INTERVAL_NANOS = SECONDS.toNanos(1);
 
   private final EventLoop loop;
   private final Cluster cluster;
@@ -63,6 +64,11 @@ final class CatalogRefresher {
               LOGGER.debug("Periodic catalog refresh failed: {}", error.getMessage());
               loop.schedule(INTERVAL_NANOS, this::refreshCatalog);
             }));
+    if (catalogs.getCatalog().hasAccounts()) {
+      // Saves writes the wait in AccountFreshness. It is separate, since a failover stalls it.
+      catalogs.refreshFromReplicas(
+          cluster, loop, Staleness.CURRENT.createCutOptions(), Callback.of(_ -> {}, _ -> {}));
+    }
   }
 
   /** A repair needs every shard's primary, so one that fails is repeated with each refresh. */

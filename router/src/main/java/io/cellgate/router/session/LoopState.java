@@ -10,6 +10,7 @@ import io.cellgate.mysql.StateChange;
 import io.cellgate.router.admission.AdmissionControl;
 import io.cellgate.router.variables.SystemVariables;
 import io.cellgate.sql.catalog.CatalogCache;
+import io.cellgate.sql.catalog.CatalogCache.Staleness;
 import io.cellgate.sql.parser.Normalizer;
 import io.cellgate.transport.netty.LoopPacer;
 import io.cellgate.transport.netty.PeerLiveness;
@@ -31,6 +32,8 @@ final class LoopState {
   final Normalizer normalizer = new Normalizer();
   final Map<Integer, Session> sessions = new HashMap<>();
   final PendingLogins pendingLogins;
+  private final AccountFreshness currentAccounts;
+  private final AccountFreshness replicaReadAccounts;
   private final long clusterId;
   private long encodedPosition = -1;
   private List<StateChange> encodedToken = List.of();
@@ -44,6 +47,13 @@ final class LoopState {
     this.pendingLogins = new PendingLogins(loop, sessions);
     this.clusterId = clusterId;
     this.accounts = new AccountRefresher(loop, cluster, catalogs);
+    this.currentAccounts = new AccountFreshness(loop, cluster, catalogs, Staleness.CURRENT);
+    this.replicaReadAccounts =
+        new AccountFreshness(loop, cluster, catalogs, Staleness.REPLICA_READ);
+  }
+
+  AccountFreshness getAccountFreshness(Staleness staleness) {
+    return staleness == Staleness.CURRENT ? currentAccounts : replicaReadAccounts;
   }
 
   /** Most reads of a loop share the site cut, so its token is encoded once for all of them. */

@@ -115,7 +115,8 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
     isSessionClosed = false;
     long timeoutNanos = getTimeoutNanos(statement.getStatement());
     if (timeoutNanos > 0) {
-      timer = state.loop.loop.schedule(timeoutNanos, () -> interruptAfterTimeout(timeoutNanos));
+      timer =
+          state.loop.loop.schedule(timeoutNanos, () -> interrupt(createTimeoutError(timeoutNanos)));
     }
   }
 
@@ -397,7 +398,8 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
     }
   }
 
-  private long getTimeoutNanos(Statement statement) {
+  /** Returns 0 if {@code statement} has no timeout. */
+  long getTimeoutNanos(Statement statement) {
     SessionSettings settings = state.getSettings();
     if (statement instanceof Select select) {
       if (select.maxExecutionMillis() > 0) {
@@ -410,10 +412,9 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
     return settings.statementTimeoutNanos;
   }
 
-  private void interruptAfterTimeout(long timeoutNanos) {
-    interrupt(
-        SqlError.STATEMENT_TIMEOUT.toException(
-            "Query execution was interrupted: it exceeded its limit of %d ms"
-                .formatted(Duration.ofNanos(timeoutNanos).toMillis())));
+  static DatabaseException createTimeoutError(long timeoutNanos) {
+    return SqlError.STATEMENT_TIMEOUT.toException(
+        "Query execution was interrupted: it exceeded its limit of %d ms"
+            .formatted(Duration.ofNanos(timeoutNanos).toMillis()));
   }
 }

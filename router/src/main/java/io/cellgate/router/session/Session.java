@@ -1,5 +1,7 @@
 package io.cellgate.router.session;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cellgate.core.auth.PasswordHash;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.BudgetReservation;
@@ -21,6 +23,7 @@ import io.cellgate.sql.ast.SessionStatement;
 import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.catalog.Account;
 import io.cellgate.sql.catalog.Catalog;
+import io.cellgate.sql.catalog.CatalogCache.Staleness;
 import io.cellgate.sql.execution.QueryMemory;
 import io.cellgate.sql.expression.ParameterHistory;
 import io.cellgate.sql.parser.ConvertedText;
@@ -59,7 +62,7 @@ final class Session implements CommandHandler {
   private final BudgetReservation restrictedPermit;
 
   /** The account of the last password check, which {@link #logIn} follows. */
-  private Principal verifiedPrincipal = Principal.NONE;
+  private @Nullable Account verifiedAccount;
 
   Session(ServerState server, LoopState loop, MysqlConnection connection) {
     this.server = server;
@@ -84,7 +87,7 @@ final class Session implements CommandHandler {
         };
     Consumer<@Nullable Account> respond =
         account -> {
-          verifiedPrincipal = account == null ? Principal.NONE : new Principal(user, account.id());
+          verifiedAccount = account;
           server.counters.failedLogins.add(account == null ? 1 : 0);
           callback.onSuccess(account != null);
         };
@@ -96,10 +99,18 @@ final class Session implements CommandHandler {
               "This router reaches no readable replica; connect to another router"));
       return;
     }
-    // An account without rights may have been cached between its CREATE USER and its GRANT.
-    if (user.equals(Account.ROOT_USER) || (cached != null && cached.level() != AccessLevel.NONE)) {
+    boolean isRoot = user.equals(Account.ROOT_USER);
+    if (!isRoot
+        && cached != null
+        && !state.loop.getAccountFreshness(Staleness.REPLICA_READ).checkIsFresh()) {
+      state.accountChecks.awaitAccounts(
+          Staleness.REPLICA_READ,
+          0,
+          responder.continueWith(_ -> verifyPassword(user, isMatch, callback)));
+    } else if (isRoot || (cached != null && cached.level() != AccessLevel.NONE)) {
       responder.runGuarded(() -> respond.accept(cached));
     } else {
+      // An account without rights may have been cached between its CREATE USER and its GRANT.
       state.loop.accounts.checkLogin(
           catalog -> findMatch.apply(catalog) != null,
           responder.continueWith(isAccepted ->
@@ -110,8 +121,12 @@ final class Session implements CommandHandler {
   @Override
   public void logIn(String user, String database, int collationId) {
     state.loop.admission.recordLogin();
+    Account account = requireNonNull(verifiedAccount);
     try {
-      state.reset(verifiedPrincipal, server.defaultSettings.withClientCollation(collationId));
+      state.reset(
+          new Principal(user, account.id()),
+          server.defaultSettings.withClientCollation(collationId));
+      state.accountChecks.confirmLogin(account);
       limitRestrictedConnections();
     } catch (DatabaseException e) {
       responder.sendError(e);
@@ -250,6 +265,7 @@ final class Session implements CommandHandler {
     state.loop.sessions.remove(connection.getId());
     server.connectionPermits.release();
     restrictedPermit.releaseAll();
+    state.accountChecks.close();
     dispatcher.interruptQuery();
     transaction.end();
     state.userVariables.clear();
@@ -386,10 +402,24 @@ final class Session implements CommandHandler {
 
   /** Plans {@code template} without parameter values, only to validate and describe it. */
   private void describeColumns(StatementTemplate template, Consumer<StatementDescription> respond) {
+    if (AccessControl.usesCachedAccounts(template.getStatement(), state)
+        && !transaction.isLongSnapshot()
+        && !state.accountChecks.checkIsFresh(Staleness.REPLICA_READ)) {
+      state.accountChecks.awaitAccounts(
+          Staleness.REPLICA_READ,
+          0,
+          responder.continueUnlessAbandoned(_ -> authorizeAndDescribe(template, respond)));
+    } else {
+      authorizeAndDescribe(template, respond);
+    }
+  }
+
+  private void authorizeAndDescribe(
+      StatementTemplate template, Consumer<StatementDescription> respond) {
     Statement statement = template.getStatement();
     if (AccessControl.needsAccountsAtToken(statement, state)) {
       transaction.catalogChecks.readAccountsAtToken(
-          responder.continueUnlessAbandoned(_ -> describeColumns(template, respond)));
+          responder.continueUnlessAbandoned(_ -> authorizeAndDescribe(template, respond)));
       return;
     }
     AccessControl.checkStatement(statement, state);

@@ -47,6 +47,7 @@ public final class SessionState implements StatementEnvironment, VariableReader 
   final LoopState loop;
   final MysqlConnection connection;
   final Diagnostics diagnostics;
+  final AccountChecks accountChecks;
   private final SessionToken token = new SessionToken();
   public final UserVariables userVariables;
   public final TransactionState transaction;
@@ -90,6 +91,7 @@ public final class SessionState implements StatementEnvironment, VariableReader 
     this.userVariables = new UserVariables(connection.getMemoryBudget());
     this.settings = server.defaultSettings;
     this.transaction = new TransactionState(this);
+    this.accountChecks = new AccountChecks(this);
   }
 
   /** Leaves nothing of the previous borrower but the database and the observed position. */
@@ -153,6 +155,7 @@ public final class SessionState implements StatementEnvironment, VariableReader 
     Account account = server.findAccount(getCatalog(), principal.user());
     return account != null
         && account.id() == principal.accountId()
+        && accountChecks.isLoginValid(account)
         && account.level().compareTo(required) >= 0;
   }
 

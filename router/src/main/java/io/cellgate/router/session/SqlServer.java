@@ -3,6 +3,7 @@ package io.cellgate.router.session;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.Counters;
 import io.cellgate.core.runtime.SharedBudget;
 import io.cellgate.mysql.CursorStorage;
@@ -13,6 +14,7 @@ import io.cellgate.mysql.ServerSettings;
 import io.cellgate.router.variables.SystemVariables;
 import io.cellgate.sql.ast.AccessLevel;
 import io.cellgate.sql.catalog.Account;
+import io.cellgate.sql.catalog.CatalogCache.Staleness;
 import io.cellgate.transport.netty.EventLoops;
 import io.cellgate.transport.netty.PeerLiveness;
 import io.netty.channel.Channel;
@@ -26,12 +28,14 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A router's MySQL endpoint. Each connection stays on the event loop that accepted it. */
 public final class SqlServer implements AutoCloseable {
   private static final long MAX_CURSOR_BYTES = 8L << 30;
 
+  private static final long HTTP_ACCOUNT_TIMEOUT_SECONDS = 2;
   private static final long DESCRIPTOR_COUNT_INTERVAL_NANOS = SECONDS.toNanos(2);
 
   private final DescriptorBudget descriptors = DescriptorBudget.createForProcess();
@@ -103,15 +107,39 @@ public final class SqlServer implements AutoCloseable {
     return (InetSocketAddress) channel.localAddress();
   }
 
-  /** Returns whether {@code user} may read and has {@code password}, by the cached accounts. */
+  /** Returns whether {@code user} may read and has {@code password}. Not for an event loop. */
   public boolean verifyReader(String user, String password) {
-    Account account = server.findAccount(server.catalogs.getCatalog(), user);
+    // Only the right password makes the thread wait.
     boolean isAccepted =
-        account != null
-            && account.level() != AccessLevel.NONE
-            && account.passwordHash().verifyPassword(password);
+        isCachedReader(user, password)
+            && (user.equals(Account.ROOT_USER)
+                || (awaitAccounts() && isCachedReader(user, password)));
     server.counters.failedLogins.add(isAccepted ? 0 : 1);
     return isAccepted;
+  }
+
+  private boolean isCachedReader(String user, String password) {
+    Account account = server.findAccount(server.catalogs.getCatalog(), user);
+    return account != null
+        && account.level() != AccessLevel.NONE
+        && account.passwordHash().verifyPassword(password);
+  }
+
+  /** Blocks, and returns whether the cached accounts are fresh. */
+  private boolean awaitAccounts() {
+    LoopState loop = server.loops.getFirst();
+    CompletableFuture<Boolean> isFresh = new CompletableFuture<>();
+    loop.loop.execute(() -> {
+      AccountFreshness freshness = loop.getAccountFreshness(Staleness.REPLICA_READ);
+      if (freshness.checkIsFresh()) {
+        isFresh.complete(true);
+      } else {
+        var _ =
+            freshness.awaitAccounts(
+                Callback.of(_ -> isFresh.complete(true), _ -> isFresh.complete(false)));
+      }
+    });
+    return isFresh.completeOnTimeout(false, HTTP_ACCOUNT_TIMEOUT_SECONDS, SECONDS).join();
   }
 
   ServerState getState() {

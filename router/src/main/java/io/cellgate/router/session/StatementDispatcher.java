@@ -14,6 +14,7 @@ import io.cellgate.sql.ast.ShowStatement;
 import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.catalog.Account;
 import io.cellgate.sql.catalog.Catalog;
+import io.cellgate.sql.catalog.CatalogCache.Staleness;
 import io.cellgate.sql.catalog.DdlExecutor;
 import io.cellgate.sql.metadata.MetadataQueries;
 import io.cellgate.sql.parser.Parser;
@@ -54,6 +55,30 @@ final class StatementDispatcher {
     if (hintToken != null) {
       state.requestPosition(state.decodeToken(hintToken));
     }
+    Statement statement = template.getStatement();
+    if (AccessControl.usesCachedAccounts(statement, state)) {
+      Staleness staleness = AccessControl.getAccountStaleness(statement, state);
+      if (!state.accountChecks.checkIsFresh(staleness)) {
+        awaitAccounts(statement, staleness, () -> executeAtToken(template, parameters));
+        return;
+      }
+    }
+    executeAtToken(template, parameters);
+  }
+
+  private void awaitAccounts(Statement statement, Staleness staleness, Runnable next) {
+    long timeoutNanos =
+        statement instanceof SessionStatement ? 0 : queries.getTimeoutNanos(statement);
+    Callback<Boolean> callback = responder.continueUnlessAbandoned(_ -> next.run());
+    if (transaction.isLongSnapshot() && staleness == Staleness.REPLICA_READ) {
+      // A dump outlasts a partition. Its account had the right to read the snapshot's rows.
+      state.accountChecks.tryAwaitAccounts(timeoutNanos, callback);
+    } else {
+      state.accountChecks.awaitAccounts(staleness, timeoutNanos, callback);
+    }
+  }
+
+  private void executeAtToken(StatementTemplate template, @Nullable Object[] parameters) {
     if (AccessControl.needsAccountsAtToken(template.getStatement(), state)) {
       transaction.catalogChecks.readAccountsAtToken(
           responder.continueUnlessAbandoned(_ -> authorizeAndExecute(template, parameters)));
@@ -163,10 +188,9 @@ final class StatementDispatcher {
                         .formatted(state.server.connectionIds.findRouterId(id), id));
           }
         };
-    state.server.kills.killConnection(
-        new KillRequest(id, isQueryOnly, getConnectionRights()),
-        state.loop,
-        responder.continueWith(respond));
+    runWithConnectionRights(rights ->
+        state.server.kills.killConnection(
+            new KillRequest(id, isQueryOnly, rights), state.loop, responder.continueWith(respond)));
   }
 
   private void executeSessionStatement(SessionStatement statement, @Nullable Object[] parameters) {
@@ -204,7 +228,8 @@ final class StatementDispatcher {
         state.diagnostics.keepConditions();
         queries.run(StatusQueries.showWarnings(show, state.diagnostics), parameters);
       }
-      case SessionStatement.ShowProcessList(boolean isFull) -> showProcessList(isFull, parameters);
+      case SessionStatement.ShowProcessList(boolean isFull) ->
+          runWithConnectionRights(rights -> showProcessList(rights, isFull, parameters));
       case SessionStatement.ShowCut _ -> showCut(parameters);
     }
   }
@@ -339,8 +364,8 @@ final class StatementDispatcher {
     }
   }
 
-  private void showProcessList(boolean isFull, @Nullable Object[] parameters) {
-    ConnectionRights rights = getConnectionRights();
+  private void showProcessList(
+      ConnectionRights rights, boolean isFull, @Nullable Object[] parameters) {
     Function<LoopState, List<ConnectionStatus>> listOnLoop =
         loop ->
             loop.sessions.values().stream()
@@ -378,8 +403,19 @@ final class StatementDispatcher {
     }
   }
 
-  private ConnectionRights getConnectionRights() {
-    return new ConnectionRights(state.getPrincipal(), state.hasAccess(AccessLevel.ADMIN));
+  /** An admin whose rights cannot be checked still reaches the connections of its own account. */
+  private void runWithConnectionRights(Consumer<ConnectionRights> next) {
+    Consumer<Boolean> run =
+        isFresh ->
+            next.accept(
+                new ConnectionRights(
+                    state.getPrincipal(), isFresh && state.hasAccess(AccessLevel.ADMIN)));
+    if (state.hasAccess(AccessLevel.ADMIN)
+        && !state.accountChecks.checkIsFresh(Staleness.REPLICA_READ)) {
+      state.accountChecks.tryAwaitAccounts(0, responder.continueUnlessAbandoned(run));
+    } else {
+      run.accept(true);
+    }
   }
 
   private void commitAndRun(Runnable next) {

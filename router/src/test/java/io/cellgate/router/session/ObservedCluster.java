@@ -18,6 +18,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** A {@link MemoryCluster} that records the sessions of client statements and injects failures. */
 final class ObservedCluster implements Cluster {
@@ -45,6 +46,18 @@ final class ObservedCluster implements Cluster {
 
   volatile boolean isCutOff;
 
+  /** Raising it ages the cached catalog, as a pause of the router does. */
+  final AtomicLong missedNanos = new AtomicLong();
+
+  /** Raising it moves the router's cut, as the end of a partition does. */
+  volatile long cutOffset;
+
+  /** While true, only replicas with the full staleness bound answer reads of the catalog. */
+  volatile boolean lacksPrimaries;
+
+  /** The shard that answers no read of the catalog, or -1. */
+  volatile int stalledShard = -1;
+
   /** While true, such a read waits in {@link #delayedCatalogReads} instead. */
   volatile boolean delaysCatalogReads;
 
@@ -70,8 +83,17 @@ final class ObservedCluster implements Cluster {
   private final MemoryCluster cluster;
 
   ObservedCluster(EventLoop loop) {
+    this(loop, new MemoryCluster(3, new ProgramDecoder(), loop::execute));
+  }
+
+  private ObservedCluster(EventLoop loop, MemoryCluster cluster) {
     this.loop = loop;
-    cluster = new MemoryCluster(3, new ProgramDecoder(), loop::execute);
+    this.cluster = cluster;
+  }
+
+  /** Returns the same data with separate records and failures, for another router. */
+  ObservedCluster createView() {
+    return new ObservedCluster(loop, cluster);
   }
 
   List<Kind> takeOpenedKinds() {
@@ -123,7 +145,12 @@ final class ObservedCluster implements Cluster {
 
   @Override
   public long chooseCut(long minPosition) {
-    return cluster.chooseCut(minPosition);
+    return cluster.chooseCut(minPosition) + cutOffset;
+  }
+
+  @Override
+  public long getMissedNanos() {
+    return missedNanos.get();
   }
 
   @Override
@@ -223,7 +250,13 @@ final class ObservedCluster implements Cluster {
 
     private void runBatch(
         List<ShardRequest> requests, Callback<List<Page>> callback, Runnable batch) {
-      if (delaysCatalogReads && isCatalogProgram(requests)) {
+      boolean needsPrimary =
+          opening.kind() == Kind.TRANSACTION || opening.limitNanos() < MAX_STALENESS_NANOS;
+      boolean isDelayed =
+          delaysCatalogReads
+              || (lacksPrimaries && needsPrimary)
+              || requests.getFirst().shard() == stalledShard;
+      if (isDelayed && isCatalogProgram(requests)) {
         delayedCatalogReads.add(() -> loop.execute(batch));
       } else if (admitBatch(requests, callback)) {
         batch.run();

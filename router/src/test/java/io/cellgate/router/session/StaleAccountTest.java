@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import java.sql.Connection;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Another router drops an account while the first router's periodic catalog refresh is delayed. */
 class StaleAccountTest extends SessionFixture {
@@ -17,17 +16,11 @@ class StaleAccountTest extends SessionFixture {
   private static final long REFRESH_DELAY_NANOS = SECONDS.toNanos(7);
 
   @Test
-  @ExpectedToFail(
-      value = "F82: the access check of a read accepts a cached catalog of any age",
-      withExceptions = StatementAcceptedException.class)
   void droppedAccountCannotReadWhileRefreshIsDelayed() throws SQLException {
     assertDeniedAfterDelay(connectAndDropAccount(), TOTAL);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F82: the access check of a write accepts a cached catalog of any age",
-      withExceptions = StatementAcceptedException.class)
   void droppedAccountCannotWriteWhileRefreshIsDelayed() throws SQLException {
     assertDeniedAfterDelay(connectAndDropAccount(), INCREMENT);
   }

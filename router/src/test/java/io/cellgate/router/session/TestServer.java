@@ -49,6 +49,10 @@ final class TestServer implements AutoCloseable {
 
   /** Starts another router, with its own catalog and plan caches, and returns its port. */
   int startRouter(SessionLimits limits, Path readLog) {
+    return startRouter(limits, readLog, cluster);
+  }
+
+  int startRouter(SessionLimits limits, Path readLog, ObservedCluster view) {
     NettyEventLoop loop = loops.getLoops().getFirst();
     SqlServerOptions options =
         new SqlServerOptions(
@@ -58,7 +62,7 @@ final class TestServer implements AutoCloseable {
             CLUSTER_ID, "router", Map.of(), new byte[32], null, InjectedLinks.createDisabled());
     RouterLinks links =
         new RouterLinks(loop, new NettyNetwork(loop, credentials), List.of("router"));
-    SqlServer router = new SqlServer(options, List.of(new SqlLoop(loop, cluster)), links, counters);
+    SqlServer router = new SqlServer(options, List.of(new SqlLoop(loop, view)), links, counters);
     routers.add(router);
     return router
         .listen(
@@ -66,6 +70,10 @@ final class TestServer implements AutoCloseable {
             new ReflectiveChannelFactory<>(EventLoops.getServerChannelType()),
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
         .getPort();
+  }
+
+  SqlServer getFirstRouter() {
+    return routers.getFirst();
   }
 
   ServerState getFirstState() {

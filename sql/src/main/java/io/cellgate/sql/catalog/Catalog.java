@@ -145,6 +145,10 @@ public final class Catalog {
     return objects.accounts.get(user);
   }
 
+  public boolean hasAccounts() {
+    return !objects.accounts.isEmpty();
+  }
+
   @Nullable CatalogTable findTableById(long tableId) {
     return objects.tables.get(tableId);
   }

@@ -14,17 +14,38 @@ import io.cellgate.core.shard.CutOptions;
 import io.cellgate.core.shard.ShardSession;
 import io.cellgate.core.shard.TransactionOptions;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The newest catalog that a router has seen. It may be out of date: table guards on the shards
  * detect that, and the statement is planned again after a refresh. Thread-safe.
  */
 public final class CatalogCache {
+  /** How long before its start a catalog read may miss acknowledged changes. */
+  public enum Staleness {
+    /** Needs a primary, or a replica that has just heard from one. */
+    CURRENT(MILLISECONDS.toNanos(500)),
+    /** Replicas serve it through a failover. */
+    REPLICA_READ(Cluster.MAX_STALENESS_NANOS);
+
+    private final long maxNanos;
+
+    Staleness(long maxNanos) {
+      this.maxNanos = maxNanos;
+    }
+
+    public CutOptions createCutOptions() {
+      return new CutOptions(0, maxNanos);
+    }
+  }
+
   private static final long PRIMARY_TIMEOUT_NANOS = SECONDS.toNanos(2);
   private static final long REFRESH_TIMEOUT_NANOS = SECONDS.toNanos(5);
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
@@ -35,6 +56,7 @@ public final class CatalogCache {
   private final AtomicReference<Catalog> catalog = new AtomicReference<>(Catalog.createInitial());
   private final CatalogDownloads downloads = new CatalogDownloads(this::getCatalog);
   private final AtomicInteger dataLossCount = new AtomicInteger();
+  private final Map<Staleness, ClusterTime> lastReadStarts = new ConcurrentHashMap<>();
 
   /** Notes that a forced recovery may have discarded committed writes. */
   public void recordDataLoss() {
@@ -47,6 +69,14 @@ public final class CatalogCache {
 
   public Catalog getCatalog() {
     return requireNonNull(catalog.get());
+  }
+
+  /**
+   * Returns when the latest successful read within {@code staleness} started, or null. Its end
+   * would prove nothing, since a reply can arrive after a pause.
+   */
+  public @Nullable ClusterTime getLastReadStart(Staleness staleness) {
+    return lastReadStarts.get(staleness);
   }
 
   /** Like the method below, with the site cut for the replicas. */
@@ -104,7 +134,8 @@ public final class CatalogCache {
                 cluster, loop, cut, Callback.of(onReplicaCatalog, callback::onFailure)));
   }
 
-  private void readFromPrimary(
+  /** Makes one attempt, on the primary of a random shard. */
+  public void readFromPrimary(
       Cluster cluster, EventLoop loop, Consumer<Catalog> onCatalog, Runnable onUnavailable) {
     List<Integer> shards = chooseShards(cluster, loop, true, 1);
     if (shards.isEmpty()) {
@@ -118,6 +149,7 @@ public final class CatalogCache {
         cluster,
         loop,
         session,
+        0,
         shards.getFirst(),
         Callback.of(
             result -> {
@@ -163,6 +195,7 @@ public final class CatalogCache {
         cluster,
         loop,
         cluster.openCut(cut),
+        cut.maxStalenessNanos(),
         shards.getFirst(),
         Callback.of(callback::onSuccess, onFailure));
   }
@@ -171,8 +204,17 @@ public final class CatalogCache {
       Cluster cluster,
       EventLoop loop,
       ShardSession session,
+      long maxStalenessNanos,
       int shard,
-      Callback<Catalog> callback) {
+      Callback<Catalog> onRead) {
+    ClusterTime start = ClusterTime.getCurrent(cluster, loop);
+    Callback<Catalog> callback =
+        Callback.of(
+            result -> {
+              recordRead(start, maxStalenessNanos);
+              onRead.onSuccess(result);
+            },
+            onRead::onFailure);
     Consumer<CatalogReader.Result> onResult =
         result -> {
           if (result.hasLostChanges()) {
@@ -192,6 +234,15 @@ public final class CatalogCache {
                 loop,
                 onCatalog -> downloadCatalog(session, shard, onCatalog),
                 Sessions.closeBefore(session, callback)));
+  }
+
+  private void recordRead(ClusterTime start, long maxStalenessNanos) {
+    for (Staleness staleness : Staleness.values()) {
+      if (maxStalenessNanos <= staleness.maxNanos) {
+        lastReadStarts.merge(
+            staleness, start, (last, next) -> next.getNanosSince(last) > 0 ? next : last);
+      }
+    }
   }
 
   private void downloadCatalog(ShardSession session, int shard, Callback<Catalog> callback) {

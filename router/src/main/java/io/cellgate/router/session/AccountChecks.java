@@ -1,0 +1,119 @@
+package io.cellgate.router.session;
+
+import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.runtime.Callback;
+import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.sql.catalog.Account;
+import io.cellgate.sql.catalog.CatalogCache.Staleness;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps one connection from using cached accounts that are too old. Root is not among them. */
+final class AccountChecks {
+  private final SessionState state;
+  private Cancellable commandWait = Cancellable.NONE;
+  private Cancellable commandTimer = Cancellable.NONE;
+  private Cancellable loginWait = Cancellable.NONE;
+
+  /** The encoded password hash of a login that only stale replicas have confirmed, else null. */
+  private @Nullable String unconfirmedHash;
+
+  AccountChecks(SessionState state) {
+    this.state = state;
+  }
+
+  boolean checkIsFresh(Staleness staleness) {
+    return state.getUser().equals(Account.ROOT_USER)
+        || state.loop.getAccountFreshness(staleness).checkIsFresh();
+  }
+
+  /** Runs {@code callback} when the accounts are fresh. A {@code timeoutNanos} of 0 means none. */
+  void awaitAccounts(Staleness staleness, long timeoutNanos, Callback<Boolean> callback) {
+    startWait(staleness, timeoutNanos, callback, callback::onFailure);
+  }
+
+  /** Like {@link #awaitAccounts} for a replica read, but reports false if replicas refuse it. */
+  void tryAwaitAccounts(long timeoutNanos, Callback<Boolean> callback) {
+    if (state.loop.cluster.isCutOff()) {
+      callback.onSuccess(false);
+    } else {
+      startWait(Staleness.REPLICA_READ, timeoutNanos, callback, _ -> callback.onSuccess(false));
+    }
+  }
+
+  /**
+   * A login must not wait for a failover, so it can rest on replicas that lack a new password. The
+   * connection is then closed once the router knows, since it would otherwise keep its rights.
+   */
+  void confirmLogin(Account account) {
+    loginWait.cancel();
+    unconfirmedHash = null;
+    if (!checkIsFresh(Staleness.CURRENT)) {
+      unconfirmedHash = account.passwordHash().encode();
+      awaitLoginConfirmation();
+    }
+  }
+
+  /** Returns false if the password of {@code account} may have changed before the login. */
+  boolean isLoginValid(Account account) {
+    return unconfirmedHash == null || unconfirmedHash.equals(account.passwordHash().encode());
+  }
+
+  void close() {
+    cancelCommandWait();
+    loginWait.cancel();
+  }
+
+  private void awaitLoginConfirmation() {
+    AccountFreshness freshness = state.loop.getAccountFreshness(Staleness.CURRENT);
+    loginWait =
+        freshness.awaitAccounts(
+            Callback.of(
+                catalog -> finishLoginConfirmation(catalog.findAccount(state.getUser())),
+                _ -> awaitLoginConfirmation()));
+  }
+
+  private void finishLoginConfirmation(@Nullable Account account) {
+    if (account == null || isLoginValid(account)) {
+      unconfirmedHash = null;
+    } else {
+      state.connection.close();
+    }
+  }
+
+  private void startWait(
+      Staleness staleness,
+      long timeoutNanos,
+      Callback<Boolean> callback,
+      Consumer<DatabaseException> onFailure) {
+    cancelCommandWait();
+    if (timeoutNanos > 0) {
+      Runnable onTimeout =
+          () -> {
+            cancelCommandWait();
+            callback.onFailure(QueryRunner.createTimeoutError(timeoutNanos));
+          };
+      commandTimer = state.loop.loop.schedule(timeoutNanos, onTimeout);
+    }
+    AccountFreshness freshness = state.loop.getAccountFreshness(staleness);
+    commandWait =
+        freshness.awaitAccounts(
+            Callback.of(
+                _ -> {
+                  cancelCommandWait();
+                  callback.onSuccess(true);
+                },
+                error -> {
+                  cancelCommandWait();
+                  onFailure.accept(error);
+                }));
+  }
+
+  /** Also drops the references to the command's parameters. */
+  private void cancelCommandWait() {
+    commandWait.cancel();
+    commandWait = Cancellable.NONE;
+    commandTimer.cancel();
+    commandTimer = Cancellable.NONE;
+  }
+}

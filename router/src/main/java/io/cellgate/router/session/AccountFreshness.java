@@ -1,0 +1,150 @@
+package io.cellgate.router.session;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.runtime.Callback;
+import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.core.runtime.EventLoop;
+import io.cellgate.core.shard.Cluster;
+import io.cellgate.sql.catalog.Catalog;
+import io.cellgate.sql.catalog.CatalogCache;
+import io.cellgate.sql.catalog.CatalogCache.Staleness;
+import io.cellgate.sql.catalog.ClusterTime;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * Makes the requests of one event loop wait while the router's last catalog read of a given {@link
+ * Staleness} is too old to authorize them, as after a pause or a partition. They share their reads.
+ */
+final class AccountFreshness {
+  private static final long MAX_AGE_NANOS = SECONDS.toNanos(2);
+
+  /** The periodic refresh is overdue. A request starts another read, and does not wait for it. */
+  private static final long REFRESH_AGE_NANOS =
+      CatalogRefresher.INTERVAL_NANOS + MILLISECONDS.toNanos(250);
+
+  /** Each read goes to a random shard, so one in a failover costs only this interval. */
+  private static final long READ_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
+
+  /** It outlasts a failover. */
+  private static final long TIMEOUT_NANOS = SECONDS.toNanos(5);
+
+  private record Waiter(ClusterTime arrival, long arrivalNanoTime, Callback<Catalog> callback) {}
+
+  private final EventLoop loop;
+  private final Cluster cluster;
+  private final CatalogCache catalogs;
+  private final Staleness staleness;
+
+  /** A connection has at most two: for its command and for its login. */
+  private final Set<Waiter> waiters = new LinkedHashSet<>();
+
+  private boolean isThrottled;
+  private boolean readsPrimaryNext;
+
+  AccountFreshness(EventLoop loop, Cluster cluster, CatalogCache catalogs, Staleness staleness) {
+    this.loop = loop;
+    this.cluster = cluster;
+    this.catalogs = catalogs;
+    this.staleness = staleness;
+  }
+
+  /** Returns whether the cached accounts may authorize a request that arrives now. */
+  boolean checkIsFresh() {
+    long ageNanos = getAgeNanos(ClusterTime.getCurrent(cluster, loop));
+    if (ageNanos > REFRESH_AGE_NANOS) {
+      startRead();
+    }
+    return ageNanos <= MAX_AGE_NANOS;
+  }
+
+  /** Runs {@code callback} in a later task, once the accounts are fresh for the present instant. */
+  Cancellable awaitAccounts(Callback<Catalog> callback) {
+    Waiter waiter = new Waiter(ClusterTime.getCurrent(cluster, loop), loop.nanoTime(), callback);
+    waiters.add(waiter);
+    startRead();
+    return () -> waiters.remove(waiter);
+  }
+
+  private long getAgeNanos(ClusterTime time) {
+    ClusterTime readStart = catalogs.getLastReadStart(staleness);
+    return readStart == null ? Long.MAX_VALUE : time.getNanosSince(readStart);
+  }
+
+  private void startRead() {
+    if (!isThrottled) {
+      isThrottled = true;
+      loop.execute(this::readCatalog);
+      loop.schedule(READ_INTERVAL_NANOS, this::checkWaiters);
+    }
+  }
+
+  private void readCatalog() {
+    long startNanoTime = loop.nanoTime();
+    Consumer<Catalog> onCatalog =
+        _ -> {
+          readsPrimaryNext = false;
+          resumeWaiters();
+        };
+    Consumer<DatabaseException> onFailure =
+        error -> {
+          // Several shards have refused what a replica read needs, so that read need not wait.
+          if (staleness == Staleness.REPLICA_READ) {
+            resumeWaiters();
+            finishWaiters(
+                waiter -> startNanoTime - waiter.arrivalNanoTime() >= 0,
+                callback -> callback.onFailure(error));
+          }
+        };
+    // A local replica answers sooner, but a write must not depend on one.
+    boolean readsPrimary = readsPrimaryNext;
+    readsPrimaryNext = staleness == Staleness.CURRENT && !readsPrimary;
+    if (readsPrimary) {
+      catalogs.readFromPrimary(cluster, loop, onCatalog, () -> {});
+    } else {
+      catalogs.refreshFromReplicas(
+          cluster, loop, staleness.createCutOptions(), Callback.of(onCatalog, onFailure));
+    }
+  }
+
+  private void checkWaiters() {
+    isThrottled = false;
+    resumeWaiters();
+    long now = loop.nanoTime();
+    finishWaiters(
+        waiter -> now - waiter.arrivalNanoTime() > TIMEOUT_NANOS,
+        callback -> callback.onFailure(createTimeoutError()));
+    if (!waiters.isEmpty()) {
+      startRead();
+    }
+  }
+
+  private void resumeWaiters() {
+    finishWaiters(
+        waiter -> getAgeNanos(waiter.arrival()) <= MAX_AGE_NANOS,
+        callback -> callback.onSuccess(catalogs.getCatalog()));
+  }
+
+  private void finishWaiters(Predicate<Waiter> isFinished, Consumer<Callback<Catalog>> finish) {
+    for (Waiter waiter : waiters.stream().filter(isFinished).toList()) {
+      // The callback of an earlier waiter can cancel this one.
+      if (waiters.remove(waiter)) {
+        finish.accept(waiter.callback());
+      }
+    }
+  }
+
+  private DatabaseException createTimeoutError() {
+    return staleness == Staleness.CURRENT
+        ? ClusterError.NO_PRIMARY.toException(
+            "Refused: no primary is reachable to check the account's rights; nothing was written")
+        : ClusterError.NOT_FRESH.toException(
+            "Refused: no reachable replica is fresh enough to check the account's rights");
+  }
+}

@@ -1,0 +1,202 @@
+package io.cellgate.router.session;
+
+import static io.cellgate.router.session.Sql.assertFails;
+import static io.cellgate.router.session.Sql.assertRolledBack;
+import static io.cellgate.router.session.Sql.execute;
+import static io.cellgate.router.session.Sql.queryRow;
+import static io.cellgate.router.session.Sql.queryRows;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.cellgate.core.error.ClusterError;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * The first router's periodic catalog refresh is stuck, and another router changes the accounts.
+ */
+class AccountFreshnessTest extends SessionFixture {
+  private static final long PAUSE_NANOS = SECONDS.toNanos(3);
+
+  private Connection otherRouter;
+  private Connection client;
+
+  @BeforeEach
+  void createAccountAndDelayRefresh() throws SQLException {
+    execute(
+        connection,
+        "CREATE USER ann IDENTIFIED BY 'secret'",
+        "GRANT ALL ON *.* TO ann",
+        "CREATE USER reader IDENTIFIED BY 'secret'",
+        "GRANT SELECT ON *.* TO reader");
+    cluster.delaysCatalogReads = true;
+    // A refresh has two reads, and only one of them starts the next refresh.
+    TestServer.waitUntil(() -> cluster.delayedCatalogReads.size() >= 2);
+    cluster.delaysCatalogReads = false;
+    otherRouter =
+        server.connect(server.startRouter(SessionLimits.DEFAULT, null, cluster.createView()));
+    String path = "app?useCursorFetch=true&emulateUnsupportedPstmts=false";
+    client = server.connect("mysql", server.getFirstPort(), path, "ann", "secret");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {TOTAL, INCREMENT, "SHOW TABLES", "START TRANSACTION WITH CONSISTENT SNAPSHOT"})
+  void revokedRightIsDeniedAfterPause(String statement) throws SQLException {
+    executeDuringPause("REVOKE ALL ON *.* FROM ann");
+    assertFails(client, statement, 1142);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "BEGIN",
+        "START TRANSACTION READ ONLY",
+        "START TRANSACTION WITH CONSISTENT SNAPSHOT"
+      })
+  void openTransactionLosesItsRights(String begin) throws SQLException {
+    execute(client, begin, TOTAL);
+    executeDuringPause("DROP USER ann");
+    assertFails(client, TOTAL, 1142);
+  }
+
+  /** A positive {@code fetchSize} opens a cursor. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void preparedStatementLosesItsRights(int fetchSize) throws SQLException {
+    PreparedStatement statement = client.prepareStatement(TOTAL);
+    statement.setFetchSize(fetchSize);
+    executeDuringPause("DROP USER ann");
+    assertFails(statement::executeQuery, 1142);
+  }
+
+  @Test
+  void droppedAccountCannotPrepare() throws SQLException {
+    executeDuringPause("DROP USER ann");
+    assertFails(() -> client.prepareStatement(TOTAL), 1142);
+  }
+
+  @Test
+  void droppedAdminCannotKill() throws SQLException {
+    executeDuringPause("DROP USER ann");
+    assertFails(client, "KILL " + queryRow(connection, "SELECT CONNECTION_ID()"), 1095);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DROP USER ann", "ALTER USER ann IDENTIFIED BY 'new'"})
+  void oldCredentialsAreRefusedAfterPause(String change) throws SQLException {
+    executeDuringPause(change);
+    assertFails(() -> server.connectAs("ann", "secret"), 1045);
+  }
+
+  @Test
+  void statusPageRefusesDroppedAccountAfterPause() throws SQLException {
+    executeDuringPause("DROP USER ann");
+    assertThat(server.getFirstRouter().verifyReader("ann", "secret")).isFalse();
+    assertThat(server.getFirstRouter().verifyReader("reader", "secret")).isTrue();
+  }
+
+  @Test
+  void jumpOfTheCutRefreshesTheAccounts() throws SQLException {
+    execute(otherRouter, "DROP USER ann");
+    cluster.cutOffset = PAUSE_NANOS;
+    assertFails(client, TOTAL, 1142);
+  }
+
+  @Test
+  void readThatStartedBeforePauseProvesNothing() {
+    cluster.missedNanos.addAndGet(PAUSE_NANOS);
+    cluster.delayedCatalogReads.forEach(Runnable::run);
+    cluster.catalogFailure = ClusterError.NOT_FRESH;
+    assertFails(client, TOTAL, 9001);
+  }
+
+  /** The stalled reads never end, so a statement that waited for one would fail. */
+  @Test
+  void readsAndLoginsNeedNoPrimaryAndNoParticularShard() throws SQLException {
+    cluster.lacksPrimaries = true;
+    for (int round = 0; round < 12; round++) {
+      cluster.stalledShard = round % cluster.getShardCount();
+      cluster.missedNanos.addAndGet(PAUSE_NANOS);
+      Connection reader = server.connectAs("reader", "secret");
+      reader.setAutoCommit(false);
+      cluster.missedNanos.addAndGet(PAUSE_NANOS);
+      assertThat(queryRow(reader, TOTAL)).isEqualTo("60");
+      assertThat(queryRow(client, TOTAL)).isEqualTo("60");
+    }
+  }
+
+  @Test
+  void staleReplicasDoNotAuthorizeWrite() throws SQLException {
+    execute(client, "BEGIN", INCREMENT);
+    cluster.lacksPrimaries = true;
+    cluster.missedNanos.addAndGet(PAUSE_NANOS);
+    execute(server.connectAs("ann", "secret"), TOTAL);
+    assertRolledBack(client, INCREMENT, 9003);
+    assertThat(queryRow(connection, TOTAL)).isEqualTo("60");
+
+    cluster.lacksPrimaries = false;
+    execute(client, "ROLLBACK", INCREMENT);
+  }
+
+  @Test
+  void loginOnStaleReplicasEndsIfItsPasswordHadChanged() throws SQLException {
+    cluster.missedNanos.addAndGet(PAUSE_NANOS);
+    cluster.lacksPrimaries = true;
+    Connection changed = server.connectAs("ann", "secret");
+    Connection unchanged = server.connectAs("reader", "secret");
+    // The first router cannot tell this change from an earlier one that its replicas lacked.
+    execute(otherRouter, "ALTER USER ann IDENTIFIED BY 'new'");
+    cluster.lacksPrimaries = false;
+
+    TestServer.waitUntil(() -> catchThrowable(() -> execute(changed, "SELECT 1")) != null);
+    execute(connection, "ALTER USER reader IDENTIFIED BY 'new'");
+    assertThat(queryRow(unchanged, TOTAL)).isEqualTo("60");
+    assertThat(queryRow(client, TOTAL)).isEqualTo("60");
+  }
+
+  @Test
+  void routerWithoutFreshReplicasKeepsOnlyRootAndLongSnapshots() throws SQLException {
+    Connection snapshot = server.connectAs("reader", "secret");
+    execute(snapshot, "START TRANSACTION WITH CONSISTENT SNAPSHOT");
+    cluster.catalogFailure = ClusterError.NOT_FRESH;
+    cluster.missedNanos.addAndGet(PAUSE_NANOS);
+
+    assertFails(client, TOTAL, 9001);
+    assertThat(queryRows(client, "SHOW PROCESSLIST")).hasSize(1);
+    assertThat(catchThrowable(() -> server.connectAs("ann", "secret")))
+        .hasMessageContaining("cannot check the login");
+    assertThat(queryRow(snapshot, TOTAL)).isEqualTo("60");
+    assertThat(queryRow(server.connect(), TOTAL)).isEqualTo("60");
+  }
+
+  @Test
+  void timeoutAndKillEndTheWait() throws SQLException {
+    String kill = "KILL QUERY " + queryRow(client, "SELECT CONNECTION_ID()");
+    cluster.delaysCatalogReads = true;
+    cluster.missedNanos.addAndGet(PAUSE_NANOS);
+    assertFails(client, "SELECT /*+ MAX_EXECUTION_TIME(20) */ * FROM stock", 3024);
+
+    CompletableFuture<Void> failure =
+        CompletableFuture.runAsync(
+            () -> assertFails(client, INCREMENT, 1317), Thread.ofPlatform()::start);
+    while (!failure.isDone()) {
+      execute(connection, kill);
+    }
+    failure.join();
+    cluster.delaysCatalogReads = false;
+    assertThat(queryRow(client, TOTAL + " FOR UPDATE")).isEqualTo("60");
+  }
+
+  private void executeDuringPause(String statement) throws SQLException {
+    execute(otherRouter, statement);
+    cluster.missedNanos.addAndGet(PAUSE_NANOS);
+  }
+}
