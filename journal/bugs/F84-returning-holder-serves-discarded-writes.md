@@ -1,8 +1,6 @@
 # F84: An export that resumes after a forced recovery completes with the discarded writes
 
-Verdict: open. Test: `ForcedRecoveryScenarioTest.returningHolderRefusesToScanCutOfDiscardedHistory`
-
-Known issue: a replica that was down during `force-recovery` serves its earlier cut just after it starts, so an earlier export that still runs or is resumed can complete with the discarded writes; do not resume or use an export that was unfinished at a forced recovery, but start a new one.
+Verdict: fixed. Test: `ExportRecoveryIT`, `ForcedRecoveryScenarioTest.returningHolderRefusesToScanCutOfDiscardedHistory`, `ForcedRecoveryScenarioTest.longSnapshotFailsOnAHolderThatRestartsInItsRoutersIsolatedSite`
 
 Found by a model tester of exports, at 72c9a310. A write reached three replicas, and an export retained its cut there. Two stopped, the third lost its disk, and
 `force-recovery --accept-data-loss` discarded the write. `export --resume` was running when the two holders started. In 3 of 3 runs it exited with 0 and wrote a manifest,
@@ -11,17 +9,24 @@ correctly, as did one at `--rate 5kB`. An export that began after the recovery w
 
 F65 accepted this for a holder that has reached no peer. Here all peers are reachable, and `docs/export.md` promises that the replicas release the earlier cuts.
 
-Cause: `RetainedSnapshots.findOrFail` serves a stored cut from the start of the process. `releaseAfterForcedRecovery` compares the cut's epoch only with the replica's own
-applied epoch, which is the old one until the replica catches up. The export knows no epoch: `ShardReader.requireRetryable` keeps trying the holders, although recovered
-replicas answer it. The test delays the holder's apply and scans the cut directly; it does not run an export.
+**Cause.** A holder served a stored cut from the start of its process, and compared the cut's epoch only with its own applied epoch, which is the old one until it catches up.
+The export knew no epoch. So it also completed from a holder that was paused or cut off, and with a shard that it had finished before the recovery.
 
-No fix has been tried. The one to try: store the epoch of each shard's cut in the job. Before the export writes the manifest, have it get the shard's current epoch from
-a confirmed primary, and fail if that is higher. Traps, found by reasoning only:
+**Fix.**
 
-- The holder's own epoch proves nothing, nor does that of several returning holders. If no primary answers, the export must wait or fail, which costs availability.
-- The check must cover shards that were finished before `--resume`, and must use the cut's epoch, not one that is read at the resume.
-- The job's format needs a new version, and an older job has no epoch.
-- Positions and log indexes cannot replace the epoch: the discarded history uses the same indexes (F65).
-- A check in the export leaves this test failing, and leaves other readers of retained snapshots exposed. The test passes only if a restarted holder refuses stored cuts until
-  it has confirmed the epoch. That refusal must be retryable and must not be `SNAPSHOT_UNAVAILABLE`, which the export counts as a lost cut. It must not release a valid cut
-  (`restartKeepsCutRetainedAfterRecovery`). It stops exports from a restarted holder without a quorum, and misses a holder that was partitioned but never restarted.
+- A holder returns the cut's epoch when it retains it, and the job stores it. After the last read of any worker and before the manifest, `RecoveryCheck` asks all replicas of every shard
+  for the epoch of their last log entry. It needs three verified replicas or all five, as an election does, and fails the export if one has a higher epoch.
+  A job of version 1 gets the cut's epoch from the holders. If none of those that answer holds the cut, 0 is assumed.
+- A restarted replica refuses reads of its cuts, with the retryable `NOT_FRESH`, until it has applied one freshness proof. By then it has applied any earlier recovery.
+- A router compares a long snapshot with the epoch that its holder returned, instead of its own at that time, and does so again at each retry and reply.
+
+**Not chosen.** Asking a primary for the epoch: the quorum gives the same answer, and also in a failover. Requiring a current proof for every page: a lagging holder could then serve
+no export, and a cut-off site no dump, and finished shards would still need the check.
+
+**What no fix can detect.** A long snapshot goes on while its router and a holder that never stopped are both cut off from the recovered replicas, or until the first reports after both were paused.
+Their inputs are those of a site's partition, through which a dump is promised to continue. The runbook requires that such a node is stopped before the recovery, and it then refuses.
+A recovery that follows the export's check is one after a complete export.
+
+**Cost.** Protocol 5 and job version 2. An export that reaches no quorum of some shard, as from a cut-off site, or with a site down and a third replica unverified, writes its files but no manifest;
+`--resume` completes it later. A holder that restarts while its shard has no primary serves neither exports nor long snapshots until it has one. The export learns of a recovery
+of a finished shard only at its end.

@@ -8,6 +8,7 @@ import io.cellgate.core.topology.Topology;
 import io.cellgate.export.cut.CutLostException;
 import io.cellgate.export.cut.DurableCut;
 import io.cellgate.export.cut.NodeClient;
+import io.cellgate.export.cut.RecoveryCheck;
 import io.cellgate.export.cut.ShardReader;
 import io.cellgate.export.cut.SnapshotRetainer;
 import java.io.IOException;
@@ -283,7 +284,7 @@ public final class Export {
   }
 
   private @Nullable Manifest writeManifestIfComplete(ExportJob job, List<TablePlan> plans)
-      throws IOException {
+      throws IOException, InterruptedException {
     List<ShardProgress> states = new ArrayList<>();
     for (int shard = 0; shard < topology.getShardCount(); shard++) {
       states.add(directory.readState(shard).upgradeVersion(definition.format(), plans));
@@ -291,6 +292,8 @@ public final class Export {
     if (states.stream().anyMatch(state -> state.tableIndex() < plans.size())) {
       return null;
     }
+    // After the last read, and also for the shards of earlier runs and other workers.
+    new RecoveryCheck(client, job.cut()).confirmCut(options.timeout());
     Manifest manifest = Manifest.create(job, plans, states);
     directory.writeManifest(manifest);
     return manifest;

@@ -9,5 +9,6 @@ import io.cellgate.export.cut.DurableCut;
  */
 record ExportJob(
     int version, long clusterId, String startTime, ExportDefinition definition, DurableCut cut) {
-  static final int VERSION = 1;
+  /** Version 2 added the recovery epoch of each shard. */
+  static final int VERSION = 2;
 }

@@ -78,9 +78,9 @@ final class OutputDirectory implements AutoCloseable {
 
   @Nullable ExportJob findJob() throws IOException {
     ExportJob job = readJson(workDirectory.resolve("job.json"), ExportJob.class);
-    if (job != null && job.version() != ExportJob.VERSION) {
+    if (job != null && (job.version() < 1 || job.version() > ExportJob.VERSION)) {
       throw new ExportException(
-          "the export in %s has format version %s, expected %s"
+          "the export in %s has format version %s, expected 1 to %s"
               .formatted(root, job.version(), ExportJob.VERSION));
     }
     return job;

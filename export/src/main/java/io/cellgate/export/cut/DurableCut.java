@@ -5,6 +5,7 @@ import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.core.topology.Topology;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One cut of the cluster, retained durably on some replicas of every shard.
@@ -18,8 +19,9 @@ public record DurableCut(
    *
    * @param logIndex of the last entry in the cut
    * @param holderIds the replicas that retained it. Others can receive it later
+   * @param recoveryEpoch the shard's epoch at the cut; null in a job of version 1
    */
-  public record Shard(long logIndex, List<String> holderIds) {}
+  public record Shard(long logIndex, List<String> holderIds, @Nullable Long recoveryEpoch) {}
 
   /** Returns all replicas of {@code shard}, with the likeliest to serve the cut first. */
   public List<ReplicaSpec> rankReplicas(Topology topology, int shard) {

@@ -119,10 +119,12 @@ public final class SnapshotRetainer {
     List<ReplicaSpec> holders = new ArrayList<>();
     List<String> problems = new ArrayList<>();
     long logIndex = 0;
+    long recoveryEpoch = Long.MAX_VALUE;
     for (ReplicaSpec replica : replicas) {
       switch (requireNonNull(replies.get(replica))) {
         case Reply.Reached reached -> {
           logIndex = reached.logIndex();
+          recoveryEpoch = Math.min(recoveryEpoch, reached.recoveryEpoch());
           holders.add(replica);
         }
         case Reply.Failed failed -> problems.add(failed.error().getMessage());
@@ -133,7 +135,8 @@ public final class SnapshotRetainer {
     if (countSites(holders) < REQUIRED_SITE_COUNT) {
       throw new ExportException(String.join("; ", problems));
     }
-    return new DurableCut.Shard(logIndex, holders.stream().map(ReplicaSpec::id).toList());
+    return new DurableCut.Shard(
+        logIndex, holders.stream().map(ReplicaSpec::id).toList(), recoveryEpoch);
   }
 
   private static long countSites(List<ReplicaSpec> replicas) {

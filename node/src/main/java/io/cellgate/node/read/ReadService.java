@@ -292,7 +292,8 @@ public final class ReadService {
               Objects.requireNonNullElse(
                   state.findOutcome(lookup.commitId()), Reply.Outcome.EXPIRED));
       case Request.GetLogIndex _ ->
-          call.reply(new Reply.Reached(state.getVersions().findLogIndex(position)));
+          call.reply(
+              new Reply.Reached(state.getVersions().findLogIndex(position), getRecoveryEpoch()));
       case Request.RetainSnapshot retain -> {
         requireResolvedThrough(position);
         retainedSnapshots.retain(call, retain);

@@ -199,6 +199,7 @@ final class RetainedSnapshot {
     return new RetainedSnapshotStatus(
         getId(),
         position,
+        recoveryEpoch,
         terms.kind(),
         terms.owner(),
         isDurable(),

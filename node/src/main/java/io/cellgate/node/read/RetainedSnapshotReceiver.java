@@ -87,7 +87,7 @@ final class RetainedSnapshotReceiver {
       return;
     }
     if (offer.remainingLeaseNanos() == 0) {
-      call.reply(new Reply.Reached(offer.logIndex()));
+      call.reply(new Reply.Reached(offer.logIndex(), offer.recoveryEpoch()));
       return;
     }
     if (current != null
@@ -112,7 +112,7 @@ final class RetainedSnapshotReceiver {
       transfer = started;
       started.start();
     }
-    call.reply(new Reply.Reached(offer.logIndex()));
+    call.reply(new Reply.Reached(offer.logIndex(), offer.recoveryEpoch()));
   }
 
   /** Returns the cut that is being received. */
@@ -150,6 +150,7 @@ final class RetainedSnapshotReceiver {
       return new RetainedSnapshotStatus(
           getId(),
           offer.position(),
+          offer.recoveryEpoch(),
           offer.terms().kind(),
           offer.terms().owner(),
           false,

@@ -180,7 +180,7 @@ public final class RetainedSnapshots {
       cut.waitingCalls.add(call);
       requestCheckpoint(cut);
     } else {
-      call.reply(new Reply.Reached(cut.logIndex));
+      call.reply(new Reply.Reached(cut.logIndex, cut.recoveryEpoch));
     }
   }
 
@@ -408,7 +408,8 @@ public final class RetainedSnapshots {
       // Only checkpoints are read in the background, so nothing else uses the old view.
       cut.view.close();
       cut.view = checkpoint.get();
-      cut.waitingCalls.forEach(call -> call.reply(new Reply.Reached(cut.logIndex)));
+      cut.waitingCalls.forEach(
+          call -> call.reply(new Reply.Reached(cut.logIndex, cut.recoveryEpoch)));
       cut.waitingCalls.clear();
     } else {
       checkpoint.ifPresent(Checkpoint::close);

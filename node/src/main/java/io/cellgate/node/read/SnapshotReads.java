@@ -8,6 +8,7 @@ import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.node.service.Call;
 import io.cellgate.node.service.NodeContext;
 import io.cellgate.node.service.ProgramRunner;
+import io.cellgate.replication.RecoveryEpoch;
 import io.cellgate.storage.Checkpoint;
 import io.cellgate.storage.Engine;
 import io.cellgate.storage.EngineCorruptedException;
@@ -22,6 +23,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the requests that name a retained snapshot, from routers, exports and other replicas. */
 public final class SnapshotReads {
@@ -41,6 +43,9 @@ public final class SnapshotReads {
   private final HolderMonitor holders;
   private final RetainedSnapshotReceiver receiver;
   private int scanCount;
+
+  /** Whether this replica has been current since its start, and so applied any earlier recovery. */
+  private boolean hasCaughtUp;
 
   public SnapshotReads(
       NodeContext context,
@@ -65,6 +70,7 @@ public final class SnapshotReads {
   }
 
   public void runMaintenance(boolean primary) {
+    hasCaughtUp = hasCaughtUp || reads.isReadable();
     cuts.runMaintenance();
     receiver.runMaintenance();
     holders.runMaintenance(() -> listCuts(primary));
@@ -94,7 +100,27 @@ public final class SnapshotReads {
   }
 
   private Reply.SnapshotList listCuts(boolean primary) {
-    return new Reply.SnapshotList(primary, reads.isReadable(), getStatuses());
+    return new Reply.SnapshotList(
+        primary,
+        reads.isReadable(),
+        context.log().isVerified(),
+        RecoveryEpoch.fromTerm(context.log().getLastAppended().term()),
+        getStatuses());
+  }
+
+  /**
+   * Like {@link RetainedSnapshots#findOrFail}, but refuses a cut that a forced recovery may have
+   * invalidated while this replica was stopped. The caller can retry.
+   */
+  private @Nullable RetainedSnapshot findServableCut(long snapshotId, Call call) {
+    RetainedSnapshot cut = cuts.findOrFail(snapshotId, call);
+    if (cut != null && !hasCaughtUp && !reads.isReadable()) {
+      call.fail(
+          ClusterError.NOT_FRESH,
+          "Refused: replica " + context.spec().id() + " has not caught up since its start");
+      return null;
+    }
+    return cut;
   }
 
   private void readChunk(Call call, Request.ReadSnapshotChunk request) {
@@ -111,7 +137,7 @@ public final class SnapshotReads {
   }
 
   private void readPage(Call call, Request.ReadSnapshot request) {
-    RetainedSnapshot cut = cuts.findOrFail(request.snapshotId(), call);
+    RetainedSnapshot cut = findServableCut(request.snapshotId(), call);
     if (cut != null) {
       try {
         reads.sendRows(call, context.programs().run(request.work(), new ReadOnlyView(cut.view)));
@@ -126,7 +152,7 @@ public final class SnapshotReads {
       call.fail(
           ClusterError.OVERLOADED,
           "Refused: replica " + context.spec().id() + " is still receiving the retained snapshot");
-    } else if (cuts.findOrFail(request.snapshotId(), call) == null) {
+    } else if (findServableCut(request.snapshotId(), call) == null) {
       return;
     } else if (primary) {
       call.fail(

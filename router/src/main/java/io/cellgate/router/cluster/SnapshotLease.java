@@ -103,16 +103,6 @@ final class SnapshotLease {
   }
 
   void read(ShardRequest request, ReplicaCall.Listener callback) {
-    int shard = request.shard();
-    // A holder that was cut off from the recovery still has the writes that it discarded.
-    if (getRecoveryEpoch(shard) > requireNonNull(recoveryEpochsByShard.get(shard))) {
-      callback.onReply(
-          new Reply.Failed(
-              ClusterError.SNAPSHOT_UNAVAILABLE,
-              "Shard " + shard + " had a forced recovery after this snapshot was taken"),
-          -1);
-      return;
-    }
     new SnapshotRead(request, callback).tryAllHolders();
   }
 
@@ -164,8 +154,8 @@ final class SnapshotLease {
 
   /** The loser of a hedged request holds the cut too, and must get its release. */
   private void recordHolder(int shard, Reply reply, int replicaIndex) {
-    if (reply instanceof Reply.Reached) {
-      recoveryEpochsByShard.putIfAbsent(shard, getRecoveryEpoch(shard));
+    if (reply instanceof Reply.Reached reached) {
+      recoveryEpochsByShard.merge(shard, reached.recoveryEpoch(), Math::min);
       List<Integer> replicaIndexes =
           replicaIndexesByShard.computeIfAbsent(shard, _ -> new ArrayList<>());
       if (!replicaIndexes.contains(replicaIndex)) {
@@ -179,6 +169,10 @@ final class SnapshotLease {
 
   private long getRecoveryEpoch(int shard) {
     return client.getMonitor().getRoute(shard).recoveryEpoch();
+  }
+
+  private static boolean hasError(Reply reply, ClusterError code) {
+    return reply instanceof Reply.Failed(DatabaseException error) && error.hasCode(code);
   }
 
   private void renewLeases() {
@@ -214,7 +208,24 @@ final class SnapshotLease {
       tryHolders(List.copyOf(replicaIndexesByShard.getOrDefault(request.shard(), List.of())));
     }
 
+    /** A holder that was cut off from a recovery still has the writes that it discarded. */
+    private boolean failIfRecovered() {
+      int shard = request.shard();
+      if (getRecoveryEpoch(shard) <= requireNonNull(recoveryEpochsByShard.get(shard))) {
+        return false;
+      }
+      callback.onReply(
+          new Reply.Failed(
+              ClusterError.SNAPSHOT_UNAVAILABLE,
+              "Shard " + shard + " had a forced recovery after this snapshot was taken"),
+          -1);
+      return true;
+    }
+
     private void tryHolders(List<Integer> replicaIndexes) {
+      if (failIfRecovered()) {
+        return;
+      }
       if (replicaIndexes.isEmpty()) {
         retryOrFail();
         return;
@@ -226,10 +237,10 @@ final class SnapshotLease {
           .call(
               new Request.ReadSnapshot(id, request),
               reply -> {
-                if (reply instanceof Reply.Unavailable
-                    || (reply instanceof Reply.Failed(DatabaseException error)
-                        && error.hasCode(ClusterError.SNAPSHOT_UNAVAILABLE))) {
-                  hasUnreachableHolder |= reply instanceof Reply.Unavailable;
+                boolean isRetryable =
+                    reply instanceof Reply.Unavailable || hasError(reply, ClusterError.NOT_FRESH);
+                if (isRetryable || hasError(reply, ClusterError.SNAPSHOT_UNAVAILABLE)) {
+                  hasUnreachableHolder |= isRetryable;
                   // Later pages start with the other replica.
                   replicaIndexesByShard.computeIfPresent(
                       request.shard(),
@@ -238,7 +249,7 @@ final class SnapshotLease {
                         return indexes;
                       });
                   tryHolders(replicaIndexes.subList(1, replicaIndexes.size()));
-                } else {
+                } else if (!failIfRecovered()) {
                   callback.onReply(reply, replicaIndex);
                 }
               });

@@ -17,7 +17,11 @@ import io.cellgate.simulation.fault.CommitStep;
 import io.cellgate.simulation.runtime.Machine;
 import io.cellgate.simulation.runtime.SimulatedProcess;
 import io.cellgate.simulation.workload.ListProgram;
+import io.cellgate.simulation.workload.Operation;
 import io.cellgate.simulation.workload.Row;
+import io.cellgate.simulation.workload.SessionPlan;
+import io.cellgate.simulation.workload.SessionRecord;
+import io.cellgate.simulation.workload.Statement;
 import io.cellgate.transport.protocol.NodeLink;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
@@ -29,7 +33,6 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Shard 1 loses its PREPARE in a forced recovery. Shards 0 and 2 must still agree. */
 @OneReplicaPerNode
@@ -118,14 +121,10 @@ final class ForcedRecoveryScenarioTest extends Scenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F84: a holder serves its cut until it applies an entry of the new epoch",
-      withExceptions = DiscardedCutServedError.class)
   void returningHolderRefusesToScanCutOfDiscardedHistory() {
     HostedReplica holder = getReplica(1, 4);
     retainExportCut(holder);
     assertThat(countCommittedWrites(Y)).containsExactly(1);
-    Reply replyBeforeRecovery = callDirectly(holder, SCAN_CUT);
     recoverFromBackups();
     assertThat(countCommittedWrites(Y)).containsExactly(0);
 
@@ -138,20 +137,31 @@ final class ForcedRecoveryScenarioTest extends Scenario {
     Reply reply = callDirectly(holder, SCAN_CUT);
     heal();
 
-    if (reply instanceof Reply.Rows) {
-      assertThat(reply).usingRecursiveComparison().isEqualTo(replyBeforeRecovery);
-      throw new DiscardedCutServedError();
-    }
     assertThat(reply).isInstanceOf(Reply.Failed.class);
   }
 
-  /** Distinguishes the expected failure from a failed assertion in the setup. */
-  private static final class DiscardedCutServedError extends AssertionError {
-    private static final long serialVersionUID = 1;
+  @Test
+  void longSnapshotFailsOnAHolderThatRestartsInItsRoutersIsolatedSite() {
+    runUntilSuccessful("a", planWrite(Y));
+    HostedReplica holder = getReplica(1, 4);
+    String site = holder.getMachine().getSite();
+    Statement lateRead = Statement.create(Operation.Kind.GET, Y).withDelay(SECONDS.toNanos(20));
+    SessionRecord snapshot =
+        start(site, SessionPlan.create(SessionPlan.Mode.LONG_SNAPSHOT, lateRead));
+    runForMillis(9000);
+    addFault(
+        cluster
+            .getNetwork()
+            .partition((sender, receiver) ->
+                sender.getSite().equals(site) != receiver.getSite().equals(site)));
+    recoverFromBackups();
 
-    DiscardedCutServedError() {
-      super("ScanSnapshot returned the cut with a write that the forced recovery discarded");
-    }
+    holder.getNode().start();
+    simulation.waitForSessions();
+    heal();
+    runForMillis(5000);
+
+    assertFailedWith(snapshot, ClusterError.SNAPSHOT_UNAVAILABLE);
   }
 
   private void retainExportCut(HostedReplica holder) {

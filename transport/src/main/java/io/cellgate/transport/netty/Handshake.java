@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class Handshake {
   static final int MAX_FRAME_BYTES = 16 << 10;
 
-  private static final int PROTOCOL_VERSION = 4;
+  private static final int PROTOCOL_VERSION = 5;
   private static final int NONCE_BYTES = 16;
   private static final String MAC_ALGORITHM = "HmacSHA256";
   private static final SecureRandom RANDOM = new SecureRandom();

@@ -25,7 +25,7 @@ public sealed interface Reply extends Message {
               reader.readVarLong(),
               reader.readList(KeyChange::readFrom),
               reader.readList(KeyChange::readFrom));
-      case Reached.TAG -> new Reached(reader.readVarLong());
+      case Reached.TAG -> new Reached(reader.readVarLong(), reader.readVarLong());
       case LastPosition.TAG -> new LastPosition(reader.readLong());
       case Released.TAG -> new Released();
       case TooOld.TAG -> new TooOld(reader.readLong());
@@ -40,6 +40,8 @@ public sealed interface Reply extends Message {
           new SnapshotList(
               reader.readBoolean(),
               reader.readBoolean(),
+              reader.readBoolean(),
+              reader.readVarLong(),
               reader.readList(RetainedSnapshotStatus::readFrom));
       default -> throw new IllegalArgumentException("unknown reply tag " + tag);
     };
@@ -129,13 +131,16 @@ public sealed interface Reply extends Message {
     }
   }
 
-  /** The replica has reached the pinned cut, whose last entry is {@code logIndex}. */
-  record Reached(long logIndex) implements Reply {
+  /**
+   * The replica has reached the pinned cut, whose last entry is {@code logIndex} in the history of
+   * {@code recoveryEpoch}.
+   */
+  record Reached(long logIndex, long recoveryEpoch) implements Reply {
     static final int TAG = 2;
 
     @Override
     public void writeTo(ByteWriter writer) {
-      writer.writeByte(TAG).writeVarLong(logIndex);
+      writer.writeByte(TAG).writeVarLong(logIndex).writeVarLong(recoveryEpoch);
     }
   }
 
@@ -191,14 +196,22 @@ public sealed interface Reply extends Message {
    * The cuts that a replica holds or is receiving.
    *
    * @param readable whether it is fresh enough to retain another
+   * @param verified whether its disk is known to be no older than what it has acknowledged
+   * @param recoveryEpoch that of its last log entry
    */
-  record SnapshotList(boolean primary, boolean readable, List<RetainedSnapshotStatus> cuts)
+  record SnapshotList(
+      boolean primary,
+      boolean readable,
+      boolean verified,
+      long recoveryEpoch,
+      List<RetainedSnapshotStatus> cuts)
       implements Reply {
     static final int TAG = 21;
 
     @Override
     public void writeTo(ByteWriter writer) {
       writer.writeByte(TAG).writeBoolean(primary).writeBoolean(readable);
+      writer.writeBoolean(verified).writeVarLong(recoveryEpoch);
       writer.writeList(cuts, RetainedSnapshotStatus::writeTo);
     }
   }

@@ -6,12 +6,14 @@ import io.cellgate.core.codec.ByteWriter;
 /**
  * One retained snapshot on one replica.
  *
+ * @param recoveryEpoch that of the shard when the cut was first retained
  * @param durable whether it survives a restart of the replica
  * @param retainedBytes the disk space that releasing it would return, as last measured
  */
 public record RetainedSnapshotStatus(
     long id,
     long position,
+    long recoveryEpoch,
     SnapshotKind kind,
     String owner,
     boolean durable,
@@ -21,6 +23,7 @@ public record RetainedSnapshotStatus(
     writer
         .writeLong(id)
         .writeLong(position)
+        .writeVarLong(recoveryEpoch)
         .writeEnum(kind)
         .writeString(owner)
         .writeBoolean(durable);
@@ -31,6 +34,7 @@ public record RetainedSnapshotStatus(
     return new RetainedSnapshotStatus(
         reader.readLong(),
         reader.readLong(),
+        reader.readVarLong(),
         reader.readEnum(SnapshotKind.values()),
         reader.readString(),
         reader.readBoolean(),
