@@ -41,6 +41,8 @@ abstract sealed class NettyConnection extends ChannelInboundHandlerAdapter
   private boolean waitsForMemory;
   private boolean isLinkFull;
   private long handshakeNanos;
+  private long establishedNanoTime;
+  private long lastReceiveNanoTime;
 
   NettyConnection(NettyNetwork network, @Nullable Handler handler) {
     this.network = network;
@@ -131,6 +133,10 @@ abstract sealed class NettyConnection extends ChannelInboundHandlerAdapter
     }
   }
 
+  final boolean isEstablishedAfter(long nanoTime) {
+    return establishedNanoTime - nanoTime > 0;
+  }
+
   final boolean isClosed() {
     return closed;
   }
@@ -164,6 +170,7 @@ abstract sealed class NettyConnection extends ChannelInboundHandlerAdapter
       return;
     }
     authenticated = true;
+    establishedNanoTime = lastReceiveNanoTime;
     requestFlush();
   }
 
@@ -231,7 +238,7 @@ abstract sealed class NettyConnection extends ChannelInboundHandlerAdapter
     if (authenticated
         && (liveness.isPeerUnresponsive()
             || (liveness.isFrameOverdue() && buffers.hasReservation(this)))) {
-      buffers.abortFramesOf(getPeerId());
+      buffers.abortFramesOf(getPeerId(), lastReceiveNanoTime);
     }
     if (liveness.isPeerUnresponsive()) {
       abort("the peer was unresponsive for " + liveness.getTimeoutNanos() / 1_000_000 + " ms");
@@ -359,6 +366,7 @@ abstract sealed class NettyConnection extends ChannelInboundHandlerAdapter
   }
 
   private void receiveBytes(byte[] bytes, int length) {
+    lastReceiveNanoTime = network.getLoop().nanoTime();
     liveness.recordReceive(false);
     try {
       decoder.decode(bytes, length);

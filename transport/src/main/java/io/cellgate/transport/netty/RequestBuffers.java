@@ -89,12 +89,14 @@ final class RequestBuffers {
 
   /**
    * Closes the connections of the silent {@code peerId} that have or await a reservation. Each
-   * would otherwise take its turn to block other peers until its own timeout.
+   * would otherwise take its turn to block other peers until its own timeout. One that was
+   * established after {@code lastReceiveNanoTime} stays open, since a restarted peer may own it.
    */
-  void abortFramesOf(String peerId) {
+  void abortFramesOf(String peerId, long lastReceiveNanoTime) {
     Stream.of(waitingFrames, reservedFrames, mediumFrames)
         .flatMap(frames -> frames.keySet().stream())
         .filter(connection -> connection.getPeerId().equals(peerId))
+        .filter(connection -> !connection.isEstablishedAfter(lastReceiveNanoTime))
         .toList()
         .forEach(
             connection -> connection.abort("the peer was unresponsive within a large request"));

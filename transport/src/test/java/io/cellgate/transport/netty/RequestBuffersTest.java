@@ -18,7 +18,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -114,6 +116,37 @@ class RequestBuffersTest {
   }
 
   @Test
+  void timeoutOfADeadProcessLeavesTheRequestOfItsSuccessorOpen() throws Exception {
+    CompletableFuture<Void> testEnd = new CompletableFuture<>();
+    try (EventLoops deadLoops = new EventLoops("dead", 1, fatalErrors::add)) {
+      NettyEventLoop deadLoop = deadLoops.getLoops().getFirst();
+      openConnection(deadLoop, "local");
+      NettyConnection dead = (NettyConnection) accepted.take();
+      CountDownLatch blocked = new CountDownLatch(1);
+      deadLoop.execute(() -> {
+        blocked.countDown();
+        testEnd.join();
+      });
+      try {
+        blocked.await();
+        NettyConnection restarted = openConnection("local");
+        NettyConnection live = (NettyConnection) accepted.take();
+        // Its keepalives count as bytes of the frame, so the frame does not time out.
+        byte[] header = new ByteWriter().writeInt(FRAME_BYTES).toByteArray();
+        var _ =
+            loop.callAndWait(
+                () -> restarted.getChannel().writeAndFlush(Unpooled.wrappedBuffer(header)));
+
+        var _ = dead.getChannel().closeFuture().await();
+
+        assertThat(loop.callAndWait(live::isClosed)).isFalse();
+      } finally {
+        testEnd.complete(null);
+      }
+    }
+  }
+
+  @Test
   void unfinishedRequestsOfASlowPeerLeaveHalfOfTheLimitToOtherPeers() throws Exception {
     int frameBytes = LIMIT_BYTES / 3;
     NettyConnection healthy = openConnection("local");
@@ -167,9 +200,15 @@ class RequestBuffersTest {
   }
 
   private NettyConnection openConnection(String id) throws InterruptedException {
-    NettyNetwork network = new NettyNetwork(loop, createCredentials(id));
+    return openConnection(loop, id);
+  }
+
+  private NettyConnection openConnection(NettyEventLoop clientLoop, String id)
+      throws InterruptedException {
+    NettyNetwork network = new NettyNetwork(clientLoop, createCredentials(id));
     Connection connection =
-        loop.callAndWait(() -> network.connect("node", Service.SHARD, createHandler(replySizes)));
+        clientLoop.callAndWait(
+            () -> network.connect("node", Service.SHARD, createHandler(replySizes)));
     sendMessage(connection, 0);
     assertThat(requestSizes.take()).isZero();
     return (NettyConnection) connection;
