@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.AssertionFailedError;
 
-/** Differences from MySQL 8.4.2 that remain, and in which MySQL does not contradict itself. */
+/** Differences from MySQL 8.4.2 that remain. */
 class OpenDifferenceIT {
   private String database;
   private ProtocolClient mysql;
@@ -109,10 +109,66 @@ class OpenDifferenceIT {
 
   @Test
   @ExpectedToFail(
-      value = "W9: the result is empty, where MySQL's index lookup compares as times",
+      value = "W9: the row is found, where MySQL scans a range and compares as text",
       withExceptions = AssertionFailedError.class)
-  void negatedInequalityOfIndexedTimeAndVariableAgrees() {
-    checkAgreement("SELECT id FROM shifts WHERE NOT starts <> @starts");
+  void indexedTimeAndVariableBesideRangeAgrees() {
+    checkAgreement("SELECT id FROM shifts WHERE starts = @starts AND id > 0");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "W9: the result is empty, where MySQL merges the alternatives into one index lookup",
+      withExceptions = AssertionFailedError.class)
+  void repeatedEqualityOfIndexedTimeAndVariableAgrees() {
+    checkAgreement("SELECT id FROM shifts WHERE starts = @starts OR starts = @starts");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "W8: the last bit differs from that of MySQL's C library",
+      withExceptions = AssertionFailedError.class)
+  void exponentialAgreesInLastBit() {
+    checkAgreement("SELECT EXP(1)");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "W8: the sum is 0.6667, where MySQL's join order makes it round each quotient",
+      withExceptions = AssertionFailedError.class)
+  void groupedQuotientsOfInnerJoinAgree() {
+    checkAgreement("SELECT SUM(SIGN(a.id) / 3), COUNT(DISTINCT a.id) FROM shifts a JOIN shifts b ON a.id = b.id GROUP BY SIGN(a.id), SIGN(b.id)");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "W8: the type is DECIMAL, not BIGINT",
+      withExceptions = AssertionFailedError.class)
+  void choiceOfYearAndParameterHasIntegerType() {
+    checkAgreement("types SELECT COALESCE(YEAR(created), ?, k + 1) FROM t with LONGLONG:2");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "W8: the result is empty, where MySQL evaluates the constant and gives error 1690",
+      withExceptions = AssertionFailedError.class)
+  void overflowOfConstantFailsWithoutRows() {
+    checkAgreement("SELECT AVG(DISTINCT YEAR('2024-01-01') * -2) FROM t GROUP BY created");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "W8: only MySQL raises warning 1292",
+      withExceptions = AssertionFailedError.class)
+  void malformedBitOperandBesideNullRaisesWarning() {
+    checkAgreement("SELECT 'abc' & ? with NULL:");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "W8: the result is 2, where MySQL gives error 3144",
+      withExceptions = AssertionFailedError.class)
+  void jsonUnquoteOfBinaryParameterFails() {
+    checkAgreement("SELECT JSON_UNQUOTE(?) with BLOB:2");
   }
 
   private void checkAgreement(String statement) {

@@ -95,6 +95,8 @@ class ValuesIT {
         "NULLIF(-3e0, id) FROM t",
         "NULLIF(?, starts) FROM t with STRING:2024-03-31 23:59:59",
         "CAST(? AS DOUBLE) with TIME:PT-1H",
+        "EXTRACT(HOUR FROM ?) with STRING:12:30:45",
+        "COALESCE(?, day, ?) FROM t with TIME:PT1H; STRING:abc",
         "stock <= ? FROM t with STRING:-1x",
         "id = ? FROM t with STRING:9223372036854775808x",
         "1 + MAX(CASE WHEN id THEN ? END) FROM t with STRING:1.5",

@@ -140,9 +140,13 @@ final class Coercions {
 
   /** MySQL drops the sign of such a parameter when it reads it as a number. */
   static void checkNoTimeParameter(BoundExpression operand) {
-    if (operand instanceof ParameterSlot && operand.type().kind() == TypeKind.TIME) {
+    if (isTimeParameter(operand)) {
       throw SqlError.unsupported("a TIME parameter as a number");
     }
+  }
+
+  static boolean isTimeParameter(BoundExpression operand) {
+    return operand instanceof ParameterSlot && operand.type().kind() == TypeKind.TIME;
   }
 
   /** Returns {@code operand} as an operand of arithmetic. */

@@ -37,6 +37,11 @@ final class CommonType {
       return resolveNumber(types, scale);
     }
     if (!allMatch(types, TypeFamily::isTemporal)) {
+      if (types.stream().anyMatch(type -> type.getFamily() == TypeFamily.DATETIME)
+          && operands.stream().anyMatch(Coercions::isTimeParameter)) {
+        // MySQL can give that parameter a zero date.
+        throw SqlError.unsupported("a choice between a TIME parameter and a date; add a CAST");
+      }
       return SqlType.ofString(CollationResolution.resolve(operands));
     }
     if (!allMatch(types, family -> family == first.getFamily())) {

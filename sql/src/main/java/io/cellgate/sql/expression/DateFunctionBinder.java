@@ -127,6 +127,11 @@ final class DateFunctionBinder {
           "EXTRACT from " + value.type().kind() + "; add CAST(... AS DATETIME)");
     }
     String unitName = getUnitName(arguments.get(0));
+    if (Coercions.isMalformedParameter(value) && ArgumentTypes.acceptsAnyTime(unitName)) {
+      // MySQL reads text that is no date as a time.
+      throw SqlError.unsupported(
+          "EXTRACT from a string parameter that is not a date; use " + unitName + "()");
+    }
     Call field = bindField(unitName, value);
     return unitName.equals("MICROSECOND")
         ? new Call(

@@ -38,7 +38,8 @@ final class IntegerDigits {
               : Math.min(
                   count(operands.getFirst()) + operands.getLast().type().scale(),
                   FUNCTION_DIGITS + 1);
-      case MODULO, COALESCE, ANY_VALUE, GREATEST, LEAST -> countWidest(operands);
+      case MODULO -> countForRemainder(call);
+      case COALESCE, ANY_VALUE, GREATEST, LEAST -> countWidest(operands);
       case CASE -> countWidest(Logic.getBranches(call));
       case NEGATE, ABS, CONVERT, BRANCH_CONVERT -> count(operands.getFirst());
       case ROUND, TRUNCATE, FLOOR, CEILING -> {
@@ -64,6 +65,15 @@ final class IntegerDigits {
   /** Returns the type of a signed integer function whose operator does not imply its digits. */
   static SqlType createType(int digitCount) {
     return SqlType.of(TypeKind.BIGINT, digitCount + 1, 0);
+  }
+
+  /** A remainder has the larger precision and the larger scale of its operands. */
+  private static int countForRemainder(Call call) {
+    return call.operands().stream()
+            .mapToInt(operand -> count(operand) + operand.type().scale())
+            .max()
+            .orElseThrow()
+        - call.type().scale();
   }
 
   private static int countForField(Constant fieldName) {

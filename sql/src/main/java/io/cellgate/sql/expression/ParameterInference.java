@@ -228,7 +228,10 @@ public final class ParameterInference {
   }
 
   private void markOperands(Expression node, ParameterSignature.Mode mode) {
-    if (node instanceof Parameter(int index) && modes[index] == ParameterSignature.Mode.DERIVED) {
+    // TIME() overrides the mode of a string function around it, since its parameter is no string.
+    if (node instanceof Parameter(int index)
+        && (modes[index] == ParameterSignature.Mode.DERIVED
+            || modes[index] == ParameterSignature.Mode.CHARACTERS)) {
       modes[index] = mode;
     }
     (node instanceof Expression.Call call ? call.arguments() : getTypeOperands(node))

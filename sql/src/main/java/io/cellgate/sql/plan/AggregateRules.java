@@ -13,17 +13,30 @@ final class AggregateRules {
 
   /** {@code isSorted} is whether an index returns the rows in the order of their groups. */
   static List<Aggregate> adjustAggregates(
-      List<Aggregate> aggregates, FromClause from, boolean hasGroupKeys, boolean isSorted) {
-    if (!hasGroupKeys) {
+      List<Aggregate> aggregates, FromClause from, List<BoundExpression> groupKeys, boolean isSorted) {
+    if (groupKeys.isEmpty()) {
       return aggregates.stream()
           .map(aggregate ->
               isReadFromIndex(aggregate, from) ? aggregate.withIndexOrder() : aggregate)
           .toList();
     }
-    // MySQL keeps unordered groups in a temporary table, whose columns round each quotient.
-    return isSorted || aggregates.stream().anyMatch(Aggregate::distinct)
-        ? aggregates
-        : aggregates.stream().map(Aggregate::withRoundedArgument).toList();
+    boolean hasDistinct = aggregates.stream().anyMatch(Aggregate::distinct);
+    if (isSorted || (hasDistinct && !readsOuterTable(groupKeys, from))) {
+      return aggregates;
+    }
+    // MySQL keeps unordered groups in a temporary table, whose columns round each quotient. With
+    // DISTINCT it sorts the first table if it can, and else a temporary one that omits constants.
+    return aggregates.stream()
+        .map(aggregate ->
+            hasDistinct && aggregate.argument().isConstant()
+                ? aggregate
+                : aggregate.withRoundedArgument())
+        .toList();
+  }
+
+  private static boolean readsOuterTable(List<BoundExpression> groupKeys, FromClause from) {
+    return Expressions.findColumnSlots(groupKeys.stream())
+        .anyMatch(slot -> from.getTables().get(from.findTableIndex(slot)).outer());
   }
 
   /**

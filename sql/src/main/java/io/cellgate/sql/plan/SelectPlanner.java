@@ -139,7 +139,7 @@ final class SelectPlanner {
         new Aggregation(
             orderedGroupKeys,
             columns.stream().map(ColumnSlot::slot).toList(),
-            AggregateRules.adjustAggregates(aggregates, from, !groupKeys.isEmpty(), join.sorted()),
+            AggregateRules.adjustAggregates(aggregates, from, groupKeys, join.sorted()),
             from.getSlotCount(),
             join.sorted() && !groupKeys.isEmpty(),
             join.sorted() && extremeKey != null);

@@ -2,7 +2,11 @@ package io.cellgate.sql.plan;
 
 import io.cellgate.sql.expression.Binder;
 import io.cellgate.sql.expression.BoundExpression;
+import io.cellgate.sql.expression.Call;
+import io.cellgate.sql.expression.Operator;
 import io.cellgate.sql.expression.TimeTextEquality;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.Predicate;
@@ -19,9 +23,26 @@ final class TimeLookups {
   /** Records the candidates for a lookup among {@code conjuncts}, which {@code binder} bound. */
   void recordConjuncts(List<BoundExpression> conjuncts, Binder binder) {
     for (BoundExpression conjunct : conjuncts) {
-      TimeTextEquality equality = binder.findTimeTextEquality(conjunct);
-      if (equality != null) {
-        equalities.put(conjunct, equality);
+      recordCondition(conjunct, false, binder);
+    }
+  }
+
+  /** MySQL eliminates NOT and the constant alternatives of OR before it chooses a lookup. */
+  private void recordCondition(BoundExpression condition, boolean isNegated, Binder binder) {
+    if (!(condition instanceof Call call)) {
+      return;
+    }
+    TimeTextEquality equality = binder.findTimeTextEquality(call);
+    if (equality != null && isNegated == (call.operator() == Operator.NOT_EQUAL)) {
+      equalities.put(call, equality);
+    } else if (call.operator() == Operator.NOT) {
+      recordCondition(call.operands().getFirst(), !isNegated, binder);
+    } else if (call.operator() == Operator.AND || call.operator() == Operator.OR) {
+      List<BoundExpression> operands =
+          call.operands().stream().filter(operand -> !operand.isConstant()).toList();
+      boolean isConjunction = isNegated == (call.operator() == Operator.OR);
+      if (isConjunction || operands.size() == 1) {
+        operands.forEach(operand -> recordCondition(operand, isNegated, binder));
       }
     }
   }
@@ -34,7 +55,13 @@ final class TimeLookups {
       return;
     }
     List<BoundExpression> converted =
-        conjuncts.stream().map(conjunct -> convertConjunct(conjunct, table::containsSlot)).toList();
+        Stream.<BoundExpression>concat(
+                conjuncts.stream(),
+                conjuncts.stream()
+                    .flatMap(conjunct -> Expressions.findAll(conjunct, Call.class).stream())
+                    .flatMap(call -> Stream.ofNullable(equalities.get(call)))
+                    .map(equality -> equality.toTimeComparison(Operator.EQUAL)))
+            .toList();
     // MySQL reads a row with a constant unique key in advance, and then checks all conditions.
     // For the right side of a LEFT JOIN it prefers any unique key that needs no such lookup.
     boolean readsUniqueKey =
@@ -51,9 +78,22 @@ final class TimeLookups {
 
   private BoundExpression convertConjunct(BoundExpression conjunct, Predicate<Integer> isLookup) {
     TimeTextEquality equality = equalities.get(conjunct);
-    return equality != null && isLookup.test(equality.column().slot())
-        ? equality.toTimeEquality()
-        : conjunct;
+    if (!(conjunct instanceof Call call)) {
+      return conjunct;
+    }
+    if (equality != null) {
+      return isLookup.test(equality.column().slot())
+          ? equality.toTimeComparison(call.operator())
+          : call;
+    }
+    List<BoundExpression> operands = new ArrayList<>(call.operands());
+    operands.replaceAll(operand -> convertConjunct(operand, isLookup));
+    if (operands.equals(call.operands())) {
+      return call;
+    }
+    // A constant operand of AND or OR can decide the result for text that is no time.
+    operands.sort(Comparator.comparing(operand -> !operand.isConstant()));
+    return new Call(call.operator(), call.type(), operands);
   }
 
   /** Returns whether an index has the column {@code slot} directly after a fixed prefix. */
