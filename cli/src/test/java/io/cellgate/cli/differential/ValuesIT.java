@@ -97,6 +97,7 @@ class ValuesIT {
         "CAST(? AS DOUBLE) with TIME:PT-1H",
         "EXTRACT(HOUR FROM ?) with STRING:12:30:45",
         "COALESCE(?, day, ?) FROM t with TIME:PT1H; STRING:abc",
+        "? IN (document, id) FROM t with STRING:[1]",
         "stock <= ? FROM t with STRING:-1x",
         "id = ? FROM t with STRING:9223372036854775808x",
         "1 + MAX(CASE WHEN id THEN ? END) FROM t with STRING:1.5",

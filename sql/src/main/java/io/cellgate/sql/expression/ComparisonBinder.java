@@ -147,6 +147,12 @@ final class ComparisonBinder {
   Call bindIn(List<BoundExpression> operand, List<List<BoundExpression>> candidates) {
     boolean isScalar =
         operand.size() == 1 && candidates.stream().allMatch(candidate -> candidate.size() == 1);
+    if (candidates.size() > 1
+        && operand.getFirst() instanceof ParameterSlot parameter
+        && JsonComparison.isJson(parameter)) {
+      // MySQL reads the parameter as a document here, but as a scalar in an equality.
+      throw SqlError.unsupported("a parameter IN a list of JSON values; use CAST(? AS JSON)");
+    }
     boolean hasTimeVariable =
         isScalar
             && candidates.stream()
