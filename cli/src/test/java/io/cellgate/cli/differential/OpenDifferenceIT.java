@@ -32,6 +32,10 @@ class OpenDifferenceIT {
           "CREATE TABLE t (k INT PRIMARY KEY, id INT AUTO_INCREMENT, created DATETIME, KEY (id))");
       client.requireSuccess("CREATE TABLE shifts (id INT PRIMARY KEY, starts TIME, KEY (starts))");
       client.requireSuccess("INSERT INTO shifts VALUES (1, '10:00:00'), (2, '11:00:00')");
+      client.requireSuccess(
+          "CREATE TABLE readings (total BIGINT PRIMARY KEY, lowest DOUBLE, price DECIMAL(5,2),"
+              + " kind ENUM('a', 'b'), document JSON)");
+      client.requireSuccess("INSERT INTO readings VALUES (1, -9223372036854775808, 1, 'a', '1')");
       client.requireSuccess("SET @starts = '10:00'");
     }
   }
@@ -169,6 +173,73 @@ class OpenDifferenceIT {
       withExceptions = AssertionFailedError.class)
   void jsonUnquoteOfBinaryParameterFails() {
     checkAgreement("SELECT JSON_UNQUOTE(?) with BLOB:2");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "W8: the result is xA, where MySQL gives error 1253",
+      withExceptions = AssertionFailedError.class)
+  void collationOfBinaryParameterFails() {
+    checkAgreement("SELECT LPAD(?, ?, 'x') COLLATE utf8mb4_bin with BLOB:A; DOUBLE:1.5");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "W8: the result is 1, where MySQL gives error 1525",
+      withExceptions = AssertionFailedError.class)
+  void unreachedInvalidDateInRowFails() {
+    checkAgreement("SELECT (1, x'FFFE') < (2, DATE '2024-01-01')");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "W8: the type is DECIMAL, not BIGINT",
+      withExceptions = AssertionFailedError.class)
+  void nullIfOfConstantHasTypeOfColumn() {
+    checkAgreement("types SELECT NULLIF(COALESCE(2, ~ -1), total) FROM readings");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "W8: only MySQL raises warning 1292",
+      withExceptions = AssertionFailedError.class)
+  void lowestDoublePositionRaisesWarning() {
+    checkAgreement("SELECT SUBSTRING('a', lowest) FROM readings");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "W8: only cellgate raises warning 1292",
+      withExceptions = AssertionFailedError.class)
+  void emptyParameterBesideDecimalRaisesNoWarning() {
+    checkAgreement("SELECT price = ?, ? + 1 FROM readings with STRING:; DOUBLE:1.5");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "W8: error 1265, where MySQL stores the second member",
+      withExceptions = AssertionFailedError.class)
+  void paddedIndexIsAssignedToEnum() {
+    checkAgreement("UPDATE readings SET kind = ' 2'");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "W8: the error is 3140, not 3141",
+      withExceptions = AssertionFailedError.class)
+  void invalidJsonInChoiceHasSameError() {
+    checkAgreement("UPDATE readings SET document = IFNULL(?, document) with STRING:abc");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "W8: only cellgate adds warning 1105 to 1292",
+      withExceptions = AssertionFailedError.class)
+  void unsignedCastOfMalformedParameterRaisesOneWarning() {
+    for (ProtocolClient client : List.of(mysql, cellgate)) {
+      ValuesIT.runStatement(client, "SELECT CAST(? AS UNSIGNED) with STRING:-1x");
+    }
+    checkAgreement("SELECT @@warning_count");
   }
 
   private void checkAgreement(String statement) {
