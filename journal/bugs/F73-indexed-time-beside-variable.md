@@ -17,4 +17,4 @@ The rule comes from 48 statements on 10 key layouts against MySQL 8.4.2. `UPDATE
 |---|---|---|
 | Another condition makes MySQL choose a range, as in `t = @v AND id > 5` | No row | The row |
 | MySQL reads the table of an inner join by another key, or scans it | No row | The row |
-| `NOT t <> @v`; `MAX(t)` with a whole unique key | The row | No row |
+| `t = @v OR t = @v`; `MAX(t)` with a whole unique key | The row | No row |

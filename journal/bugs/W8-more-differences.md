@@ -2,7 +2,7 @@
 
 Verdict: open. Test: `OpenDifferenceIT.comparisonWithInvalidDateFailsWithoutRows`
 
-Known issue: about 5 of 100,000 generated statements differ from MySQL, most where MySQL contradicts itself or depends on its plan; in the others a type, a warning, an error for no rows or an edge value differs, usually with a parameter of an unusual type, so add a `CAST` to such parameters.
+Known issue: 2 to 5 of 100,000 generated statements differ from MySQL, most where MySQL contradicts itself or depends on its plan; in the others a type, a warning, an error for no rows or an edge value differs, usually with a parameter of an unusual type, so add a `CAST` to such parameters. The last bit of `POW`, `EXP` and logarithms can differ too.
 
 Suspected by a model that read the journal, and confirmed.
 
@@ -13,20 +13,36 @@ Suspected by a model that read the journal, and confirmed.
 | 40000-40199 | 7 | `TIMEDIFF(?, ?)` expects strings, so other values retype all parameters; string parameters of `MIN` and `MAX` beside a number; `ABS(?)` beside bytes; malformed text that MySQL wraps around; a constant grouping key |
 | 50000-50799 | 6.5 | The digits up to which `FLOOR` and `CEILING` are integers; a date with `T` assigned to a `TIME`; `NULLIF(?, time_column)` with a date; the warning of `'' DIV`; and from later seeds `CAST` of a `TIME` parameter to `DOUBLE` |
 | 60000-60999 | 5.2 | The fractional digits of a time parameter in `CAST(? AS CHAR)` |
+| 70000-70999 | 4.8, and 4.2 after the fixes | [Seven forms](X-sql-values-of-seeds.md), some from the earlier ranges |
+| 80000-80599 | 2 | None. The release before those fixes also differs in each of the six seeds |
 
-The third and fourth ranges ran on one build, and the last after their fixes. `ValuesIT` has the fixed cases. Most others are defects of MySQL (`MySqlDefectIT`), above all `IN` with 2^63, or depend
-on its plan. These remain:
+The third and fourth ranges ran on one build, and the fifth after their fixes. `ValuesIT` has the fixed cases. Most others are defects of MySQL (`MySqlDefectIT`), above all `IN` with 2^63, or depend
+on its plan. Those of the last four ranges:
 
-| Statement | Difference | In `OpenDifferenceIT` |
+| Seeds | MySQL's other result for an equivalent statement or plan |
+|---|---|
+| 60801, 80319 | A range of the primary key rounds a parameter's fractional seconds, and so returns other rows than `SUM` of the condition counts |
+| 60199 | `v = 'é' AND v = 'e'` compares the constants in the connection's collation |
+| 60039 | `INSTR` of bytes makes `CONCAT` binary, unless 0 is added |
+| 60772, 70300 | An average has 9 or 30 digits, depending on whether an index orders the groups. In the test only cellgate has secondary indexes |
+| 60932 | Only a lookup in the primary key warns |
+| 70347 | A string parameter beside a number is read as latin1 |
+| 70954 | A computed `TIME` is rounded to the column's digits, and a literal is not |
+
+These remain, each with a case in `OpenDifferenceIT`. Some come from about 16,000 statements that paired functions and assignments with each kind of parameter.
+
+| Statement | Difference | Why it stays |
 |---|---|---|
-| A date compared with a constant that is none, with no rows | No rows. MySQL gives error 1525, and with rows cellgate gives 1235 | Yes |
-| `? <> _binary''` with a `DECIMAL` | MySQL has a warning | Yes |
-| `ABS(?) & ?` | The description of the second parameter | Yes |
-| Seeds 60039, 60231, 50706 | Text or bytes; `DECIMAL` or integer | No |
-| Seeds 60384, 60892 | The digits of `TIME(?)` of a date; a `TIME` parameter among dates in `CASE` | No |
-| Seeds 50855, 60772 | A grouped quotient of parameters has 9 digits, not 30 | No |
-| Seeds 60129, 60932 | An error or warning of a constant that no row evaluates | No |
-| Seeds 60199, 60801 | Other rows. The first looks like MySQL's `BETWEEN 'a' AND 'a '`; the second was not analysed | No |
+| A date compared with a constant that is none; `AVG(DISTINCT)` of a constant that overflows (60129) | MySQL fails although no row evaluates it | No value is wrong, and MySQL evaluates only some constants in advance |
+| `COLLATE` or `JSON_UNQUOTE` of a binary parameter | MySQL fails | The result is that of the same text |
+| `POW`, `EXP`, `LN`, `LOG10` | The last bit, for 498, 506, 259 and 88 of 5,000 random arguments | MySQL's comes from its C library. Java's `Math` differed for 3, 13, 2 and 477, but depends on the platform, so shards could disagree on a grouping key |
+| Quotients beside a `DISTINCT` aggregate in an inner join | MySQL can round each | It depends on the join order, and cellgate's sum is the more exact |
+| A parameter beside `YEAR()` in a choice (50706, 70503); `NULLIF` of a whole `DECIMAL` and a `BIGINT` column (80304) | The type | The numbers are equal |
+| `ABS(?) & ?` | The description of the second parameter | See below |
+| Empty text beside a `DECIMAL`; malformed text in `&` or `CAST`; -2^63 as a `DOUBLE` position | A warning | The values are equal |
+| `' 2'` assigned to an `ENUM`; invalid JSON through `IFNULL` | Error 1265, not success; 3140, not 3141 | Nothing is stored |
+
+Seed 80211 is MySQL's missing warning for exactly two unparsed bytes, which `Outcome` describes.
 
 **Failed attempt.** Giving the second parameter of `ABS(?) & ?` MySQL's type, `DOUBLE`, made cellgate refuse a statement that worked.
 

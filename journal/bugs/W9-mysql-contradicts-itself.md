@@ -30,3 +30,12 @@ Copying that would make working programs store wrong times, and a refusal would 
 | `CHAR` digits assigned to an `ENUM` | Both servers agree. The exclusion dated from the comparison with MariaDB, and is deleted |
 | Grouped `SUM(?)`; `CONCAT_WS` and `COALESCE` of a date literal | Both agreed in the minimal statements that were tried, so the test has no pair. They stay excluded, and unproven for larger statements |
 | A tester's lead: quoted numbers of 16 digits in `IN` and `CASE` | MySQL rounds them there, but not in `=`. Three pairs. `BETWEEN` agreed |
+
+## Second review
+
+| Form | Outcome |
+|---|---|
+| `CAST(? AS TIME)`, `HOUR(?)`, `SECOND(?)`, `JSON_VALID(?)` | MySQL does contradict itself: with the same parameter inside `CONCAT(?)`, it gives cellgate's result. `mysql-defects.txt` has these pairs, and the expected failures stay |
+| `id = id` | No pair: `id = id + 0` fails too. MySQL succeeds if an earlier statement inserted the row |
+| `NOT t <> @v`, `t = @v OR @v IS NULL` | [Fixed](X-sql-values-of-seeds.md) |
+| `t = @v AND id > 0`, `t = @v OR t = @v` | Open, each with an expected failure. MySQL's rows follow its choice of an index, as `IGNORE INDEX` shows, so only its optimizer could reproduce them all. A refusal would fail the statements of [F73](F73-indexed-time-beside-variable.md) |

@@ -140,7 +140,8 @@ class OpenDifferenceIT {
       value = "W8: the sum is 0.6667, where MySQL's join order makes it round each quotient",
       withExceptions = AssertionFailedError.class)
   void groupedQuotientsOfInnerJoinAgree() {
-    checkAgreement("SELECT SUM(SIGN(a.id) / 3), COUNT(DISTINCT a.id) FROM shifts a JOIN shifts b ON a.id = b.id GROUP BY SIGN(a.id), SIGN(b.id)");
+    checkAgreement(
+        "SELECT SUM(SIGN(a.id) / 3), COUNT(DISTINCT a.id) FROM shifts a JOIN shifts b ON a.id = b.id GROUP BY SIGN(a.id), SIGN(b.id)");
   }
 
   @Test

@@ -13,7 +13,10 @@ final class AggregateRules {
 
   /** {@code isSorted} is whether an index returns the rows in the order of their groups. */
   static List<Aggregate> adjustAggregates(
-      List<Aggregate> aggregates, FromClause from, List<BoundExpression> groupKeys, boolean isSorted) {
+      List<Aggregate> aggregates,
+      FromClause from,
+      List<BoundExpression> groupKeys,
+      boolean isSorted) {
     if (groupKeys.isEmpty()) {
       return aggregates.stream()
           .map(aggregate ->
