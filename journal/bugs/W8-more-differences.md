@@ -13,7 +13,7 @@ Suspected by a model that read the journal, and confirmed.
 | 40000-40199 | 7 | `TIMEDIFF(?, ?)` expects strings, so other values retype all parameters; string parameters of `MIN` and `MAX` beside a number; `ABS(?)` beside bytes; malformed text that MySQL wraps around; a constant grouping key |
 | 50000-50799 | 6.5 | The digits up to which `FLOOR` and `CEILING` are integers; a date with `T` assigned to a `TIME`; `NULLIF(?, time_column)` with a date; the warning of `'' DIV`; and from later seeds `CAST` of a `TIME` parameter to `DOUBLE` |
 | 60000-60999 | 5.2 | The fractional digits of a time parameter in `CAST(? AS CHAR)` |
-| 70000-70999 | 4.8, and 4.2 after the fixes | [Seven forms](X-sql-values-of-seeds.md), some from the earlier ranges |
+| 70000-70999 | 4.8, and 4.2 after the fixes | [Eight forms](X-sql-values-of-seeds.md), some from the earlier ranges |
 | 80000-80599 | 2 | None. The release before those fixes also differs in each of the six seeds |
 
 The third and fourth ranges ran on one build, and the fifth after their fixes. `ValuesIT` has the fixed cases. Most others are defects of MySQL (`MySqlDefectIT`), above all `IN` with 2^63, or depend

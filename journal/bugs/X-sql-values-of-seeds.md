@@ -1,4 +1,4 @@
-# X: Seven forms from the differential test give other values or types than MySQL
+# X: Eight forms from the differential test give other values or types than MySQL
 
 Verdict: fixed. Test: `ValuesIT.cellgateGivesTheExpectedValues`
 
@@ -12,8 +12,9 @@ Found by a model that reduced the seeds which W8 had left without a test, and ra
 | `SUM(n / 3)` beside a `DISTINCT` aggregate, grouped by the right side of a `LEFT JOIN` (50855) | 0.6667; 0.6666 | MySQL cannot sort the first table by such a key, and its temporary table rounds | Rounds too |
 | `CHAR_LENGTH(TIME(?))` with a date (60384) | 8; 15 | The string function's parameter mode hid that of `TIME()` | The inner mode applies |
 | A `TIME` parameter among dates and text in `CASE` (60892) | The time; a zero date | The text made the result a string, which skipped the refusal of times among dates | Refused |
+| `? / 3` with `1.5x`, found by the model that reviewed the exclusions | 0.3333; 0.5000 | Malformed text was cut to its derived integer type, which MySQL does only for some operators | Refused for all operators |
 | `FLOOR(price % ?)` (60231, 70055) | `DECIMAL`; `BIGINT` | A remainder had the most integer digits of its operands. MySQL takes the largest precision | MySQL's rule |
 
 **Wrong guess.** The grouped quotients were taken for a rule of parameters. They also differ without one.
 
-**Cost.** Seven more of 499,878 generated statements are refused. Text that is no time gets 1235 in the new lookups, unless a constant alternative is true. The new rounding is less exact, as MySQL's is.
+**Cost.** Seven more of 499,878 generated statements were refused, before `1.5x` was. Text that is no time gets 1235 in the new lookups, unless a constant alternative is true. The new rounding is less exact, as MySQL's is.

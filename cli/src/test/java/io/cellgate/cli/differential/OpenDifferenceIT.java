@@ -7,6 +7,7 @@ import io.cellgate.cli.harness.ProtocolClient;
 import io.cellgate.cli.harness.TestCluster;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -17,6 +18,12 @@ class OpenDifferenceIT {
   private String database;
   private ProtocolClient mysql;
   private ProtocolClient cellgate;
+
+  /** Without MySQL, this skips the class before {@link #closeClients} can run. */
+  @BeforeAll
+  static void startMySql() throws Exception {
+    MySqlServer.getShared();
+  }
 
   /** Outside the test methods, so that a failed setup is not taken for the expected failure. */
   @BeforeEach

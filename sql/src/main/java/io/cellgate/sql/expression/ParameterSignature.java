@@ -224,10 +224,15 @@ public final class ParameterSignature {
     return Long.valueOf(text);
   }
 
-  /** MySQL wraps the digits of such text around, so that -1 equals 2^64 - 1. */
+  /**
+   * MySQL wraps the digits of such text around, so that -1 equals 2^64 - 1. Whether it reads a
+   * fraction or exponent depends on the operator.
+   */
   private static void checkMalformedInteger(SqlType type, Object text) {
     BigDecimal prefix = Numbers.toDecimal(Conversions.truncateText(text));
-    if (prefix.compareTo(Numbers.MAX_SIGNED) > 0 || (type.unsigned() && prefix.signum() < 0)) {
+    if (prefix.compareTo(Numbers.MAX_SIGNED) > 0
+        || (type.unsigned() && prefix.signum() < 0)
+        || prefix.compareTo(Numbers.toDecimal(text)) != 0) {
       throw SqlError.unsupported(
           "the malformed parameter %s as a %s; add a CAST"
               .formatted(Assignment.quote(text), type.toSql()));
