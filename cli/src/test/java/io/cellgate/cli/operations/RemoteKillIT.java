@@ -1,5 +1,8 @@
 package io.cellgate.cli.operations;
 
+import java.util.function.Supplier;
+import java.util.List;
+import java.util.ArrayList;
 import static io.cellgate.cli.harness.Queries.execute;
 import static io.cellgate.cli.harness.Queries.executeForCode;
 import static io.cellgate.cli.harness.Queries.queryRows;
@@ -64,6 +67,54 @@ class RemoteKillIT {
         Waiting.waitUntil("the router answers", () -> executeForCode(killer, killRoot) == 1095);
       }
     }
+  }
+
+  /** The resumed router reads each KILL and the later statement at once, so several pairs race. */
+  @Test
+  void killQueryWithUnknownOutcomeSparesLaterStatement() throws Exception {
+    List<Connection> clients = new ArrayList<>();
+    try (TestCluster cluster = TestCluster.start(1);
+        Connection holder = cluster.connect("a")) {
+      execute(holder, "CREATE TABLE accounts (id INT PRIMARY KEY, balance INT)");
+      execute(holder, "INSERT INTO accounts VALUES (1, 100)");
+      List<Supplier<Integer>> kills = new ArrayList<>();
+      List<Supplier<Integer>> debits = new ArrayList<>();
+      for (int index = 0; index < 8; index++) {
+        Connection target = cluster.connect("c");
+        Connection killer = cluster.connect("b");
+        clients.addAll(List.of(target, killer));
+        String kill = "KILL QUERY " + queryRows(target, "SELECT CONNECTION_ID()").getFirst();
+        // Opens the connection between the routers.
+        execute(killer, kill);
+        kills.add(() -> executeForCode(killer, kill));
+        debits.add(() -> executeForCode(target, DEBIT));
+      }
+      String routerId = cluster.getConfig().getRouters().getLast().id();
+      cluster.pause(routerId);
+      assertThat(startAll(kills).stream().map(CompletableFuture::join)).containsOnly(9004);
+
+      List<CompletableFuture<Integer>> debitCodes = startAll(debits);
+      execute(holder, "INSERT INTO accounts VALUES (2, 100)", "BEGIN", "SELECT * FROM accounts FOR UPDATE");
+      cluster.resume(routerId);
+      try (Connection idle = cluster.connect("c");
+          Connection killer = cluster.connect("b")) {
+        String kill = "KILL QUERY " + queryRows(idle, "SELECT CONNECTION_ID()").getFirst();
+        Waiting.waitUntil("the router serves a later KILL", () -> executeForCode(killer, kill) == 0);
+      }
+      execute(holder, "ROLLBACK");
+
+      assertThat(debitCodes.stream().map(CompletableFuture::join)).doesNotContain(1317);
+    } finally {
+      for (Connection client : clients) {
+        client.abort(Runnable::run);
+      }
+    }
+  }
+
+  private static List<CompletableFuture<Integer>> startAll(List<Supplier<Integer>> tasks) {
+    return tasks.stream()
+        .map(task -> CompletableFuture.supplyAsync(task, Thread.ofPlatform()::start).orTimeout(120, SECONDS))
+        .toList();
   }
 
   private static Connection connectAsReports(TestCluster cluster, String site) throws SQLException {

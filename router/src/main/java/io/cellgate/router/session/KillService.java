@@ -1,5 +1,6 @@
 package io.cellgate.router.session;
 
+import java.util.OptionalLong;
 import static io.cellgate.transport.MalformedMessageException.decodeMessage;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -17,9 +18,20 @@ import java.util.function.Consumer;
 /**
  * Runs KILL on the router that holds the connection. A driver sends it on a new connection, which a
  * load balancer gives to any router. Its state belongs to the loop of {@link RouterLinks}.
+ *
+ * <p>A forwarded request can arrive after its sender has given up. So the sender first asks for the
+ * receiver's time, and the request spares every command that starts after that.
  */
 final class KillService {
   private static final long REPLY_TIMEOUT_NANOS = SECONDS.toNanos(10);
+
+  /** A request and its reply start with the request's id and this type. */
+  private enum MessageType {
+    TIME,
+    KILL
+  }
+
+  private record PendingKill(KillRequest request, Consumer<Result> callback) {}
 
   private final ServerState server;
   private final RouterLinks links;
@@ -38,7 +50,7 @@ final class KillService {
   void killConnection(KillRequest request, LoopState caller, Callback<Result> callback) {
     String routerId = server.connectionIds.findRouterId(request.connectionId());
     if (routerId == null || routerId.equals(server.options.routerId())) {
-      killLocalConnection(request, caller, callback);
+      killLocalConnection(request, OptionalLong.empty(), caller, callback);
       return;
     }
     Consumer<Result> respond = result -> caller.loop.execute(() -> callback.onSuccess(result));
@@ -49,9 +61,9 @@ final class KillService {
   }
 
   private void killLocalConnection(
-      KillRequest request, LoopState caller, Callback<Result> callback) {
+      KillRequest request, OptionalLong requestNanoTime, LoopState caller, Callback<Result> callback) {
     server.visitLoops(
-        loop -> killOnLoop(request, loop),
+        loop -> killOnLoop(request, requestNanoTime, loop),
         caller,
         Callback.of(
             results ->
@@ -60,14 +72,18 @@ final class KillService {
             callback::onFailure));
   }
 
-  private static List<Result> killOnLoop(KillRequest request, LoopState loop) {
+  private static List<Result> killOnLoop(KillRequest request, OptionalLong requestNanoTime, LoopState loop) {
     long id = request.connectionId();
     Session target = id == (int) id ? loop.sessions.get((int) id) : null;
     if (target == null) {
       return List.of();
     }
-    boolean isKilled = target.kill(request.rights()::coversOwner, request.isQueryOnly());
+    boolean isKilled = target.kill(request.rights()::coversOwner, request.isQueryOnly(), requestNanoTime.orElse(loop.loop.nanoTime()));
     return List.of(isKilled ? Result.KILLED : Result.NOT_OWNER);
+  }
+
+  private static MessageType readType(ByteReader message) {
+    return decodeMessage(message, reader -> reader.readEnum(MessageType.values()));
   }
 
   /** Serves the requests of one other router. */
@@ -85,14 +101,21 @@ final class KillService {
         return;
       }
       long requestId = decodeMessage(message, ByteReader::readVarLong);
+      if (readType(message) == MessageType.TIME) {
+        long now = links.loop().nanoTime();
+        connection.send(writer -> writer.writeVarLong(requestId).writeEnum(MessageType.TIME).writeLong(now));
+        return;
+      }
+      long requestNanoTime = decodeMessage(message, ByteReader::readLong);
       Consumer<Result> respond =
           result ->
               links
                   .loop()
                   .execute(() ->
-                      connection.send(writer -> writer.writeVarLong(requestId).writeEnum(result)));
+                      connection.send(writer -> writer.writeVarLong(requestId).writeEnum(MessageType.KILL).writeEnum(result)));
       killLocalConnection(
           decodeMessage(message, KillRequest::readFrom),
+          OptionalLong.of(requestNanoTime),
           server.loops.getFirst(),
           Callback.of(respond, _ -> respond.accept(Result.UNREACHABLE)));
     }
@@ -110,7 +133,7 @@ final class KillService {
   private final class Client implements Connection.Handler {
     private final String routerId;
     private final Connection connection;
-    private final Map<Long, Consumer<Result>> callbacks = new HashMap<>();
+    private final Map<Long, PendingKill> pendingKills = new HashMap<>();
     private long lastRequestId;
 
     Client(String routerId) {
@@ -121,34 +144,45 @@ final class KillService {
     void sendRequest(KillRequest request, Consumer<Result> callback) {
       long requestId = ++lastRequestId;
       Cancellable timeout = links.loop().schedule(REPLY_TIMEOUT_NANOS, connection::close);
-      callbacks.put(
-          requestId,
+      Consumer<Result> finish =
           result -> {
             timeout.cancel();
             callback.accept(result);
-          });
-      connection.send(writer -> request.writeTo(writer.writeVarLong(requestId)));
+          };
+      pendingKills.put(requestId, new PendingKill(request, finish));
+      connection.send(writer -> writer.writeVarLong(requestId).writeEnum(MessageType.TIME));
     }
 
     @Override
     public void onMessage(ByteReader message) {
       long requestId = decodeMessage(message, ByteReader::readVarLong);
-      Result result = decodeMessage(message, reader -> reader.readEnum(Result.values()));
-      Consumer<Result> callback = callbacks.remove(requestId);
-      if (callback != null) {
-        callback.accept(result);
+      PendingKill pending = pendingKills.get(requestId);
+      if (pending == null) {
+        return;
+      }
+      if (readType(message) == MessageType.TIME) {
+        long nanoTime = decodeMessage(message, ByteReader::readLong);
+        connection.send(writer -> {
+          writer.writeVarLong(requestId).writeEnum(MessageType.KILL).writeLong(nanoTime);
+          pending.request().writeTo(writer);
+        });
+      } else {
+        Result result = decodeMessage(message, reader -> reader.readEnum(Result.values()));
+        pendingKills.remove(requestId);
+        pending.callback().accept(result);
       }
     }
 
     @Override
     public void onClose() {
       clientsByRouterId.remove(routerId);
-      callbacks.values().forEach(callback -> callback.accept(Result.UNREACHABLE));
+      pendingKills.values().forEach(pending -> pending.callback().accept(Result.UNREACHABLE));
+      pendingKills.clear();
     }
 
     @Override
     public boolean isIdle() {
-      return callbacks.isEmpty();
+      return pendingKills.isEmpty();
     }
   }
 }

@@ -64,9 +64,12 @@ final class Session implements CommandHandler {
   /** The account of the last password check, which {@link #logIn} follows. */
   private @Nullable Account verifiedAccount;
 
+  private long commandStartNanoTime;
+
   Session(ServerState server, LoopState loop, MysqlConnection connection) {
     this.server = server;
     this.connection = connection;
+    this.commandStartNanoTime = loop.loop.nanoTime();
     this.state = new SessionState(server, loop, connection);
     this.transaction = state.transaction;
     this.responder = new Responder(state);
@@ -142,6 +145,7 @@ final class Session implements CommandHandler {
 
   @Override
   public void recordThinkTime(long thinkTimeNanos) {
+    commandStartNanoTime = state.loop.loop.nanoTime();
     state.loop.pacer.recordCommand(thinkTimeNanos);
     state.loop.admission.recordCommand(thinkTimeNanos);
   }
@@ -296,15 +300,15 @@ final class Session implements CommandHandler {
     return state.getPrincipal();
   }
 
-  /** Returns false, and does nothing, unless {@code isPermitted} accepts this session's account. */
-  boolean kill(Predicate<Principal> isPermitted, boolean isQueryOnly) {
+  /** Returns false, and does nothing, unless {@code isPermitted} accepts this session's account. KILL QUERY spares a command that started after {@code requestNanoTime}. */
+  boolean kill(Predicate<Principal> isPermitted, boolean isQueryOnly, long requestNanoTime) {
     if (!isPermitted.test(getPrincipal())) {
       return false;
     }
-    if (isQueryOnly) {
-      dispatcher.interruptStatement();
-    } else {
+    if (!isQueryOnly) {
       disconnect();
+    } else if (requestNanoTime - commandStartNanoTime >= 0) {
+      dispatcher.interruptStatement();
     }
     return true;
   }
