@@ -2,7 +2,7 @@
 
 A resource is charged before it is allocated, and refused where one request can fail. *Shared* marks a `SharedBudget`: when it is full, an account that holds under a 64th
 gets more from a reserve of an eighth, and all accounts without rights together get one 64th. The list comes from reading the code;
-[these rows](bugs/X-routers-small-allocations.md) were also tried on a real router. A row whose budget is *None* has only its own bound, which the heap must cover.
+[these rows](bugs/X-routers-small-allocations.md) were also tried on a real router. So were [these](bugs/X-routers-uncharged-allocations.md).
 
 | Resource | Budget | Charged | Beyond it |
 |---|---|---|---|
@@ -14,22 +14,42 @@ gets more from a reserve of an eighth, and all accounts without rights together 
 | Buffers of an open cursor | Command memory | When its result is complete; until then, one chunk and one row | 9002 or 1226 |
 | Tokens, syntax trees, plans, rows of an INSERT | Query memory: heap / 3, shared | Estimated before parsing | 9002 or 3170 |
 | Pages | Query memory, and 256 MiB for a statement | On arrival; a batch is at most a quarter of that, or one page | 9002 or 3170 |
-| Sorted rows, groups, distinct keys, encoded requests | The same | As they grow, in steps of 16 KiB | 9002 or 3170 |
+| Sorted rows, groups, distinct keys, encoded requests | The same | As they grow, in steps of heap / 480,000, from 2 to 16 KiB | 9002 or 3170 |
+| The small payload of a running statement | Query memory | Twice its size, before parsing | 9002 |
+| Values and collation keys that a step computes | Query memory, and 96 MiB of values for a step | Before a string function or a key allocates; copies just after. In steps of 1 MiB | 9002 or 3170 |
 | Output buffers of rows, over 16 KiB | Heap / 4 of direct memory, shared | Before encoding, until written | 9002 or 1226 |
 | Statement cache | Heap / 16, at most 256 MiB | Estimated | Eviction |
 | Read cache | `router_cache_mib`, at most heap / 4 | Before storing | Eviction |
 | Catalog | 4,096 objects of a kind, 128 KiB for a table; one refresh over 16 KiB at a time | | The refresh waits |
-| Connections | 20,000, and the descriptors; a 64th for accounts without rights | At accept, and at login | One that has not logged in for 1 s is closed; else 1040, 1226 |
+| Connections | 20,000, heap / 40 KiB, and the descriptors; a 64th for accounts without rights | At accept, and at login | One that has not logged in for 1 s is closed; else 1040, 1226 |
 | Files of cursors | 8 GiB, and a quarter of the descriptors; not divided by account | Before opening and writing | 1114 |
 | Read-write transactions, long snapshots | 10,000 and 16, shared | Before the first request | 9002 |
 | Records of the read log | 131,072 queued; two files of 1 GiB | Before queueing | Dropped |
-| An idle connection, with its TLS state | None: 19,000 without TLS fit a heap of 160 MiB | | |
-| The first warnings of a statement | None: 2 KiB each for the running and the previous one | | |
-| The small payload of a running command, and the uncharged step of each counter of query memory | None: 16 KiB each for a connection | | |
-| Text values of system variables | None: 1,024 characters each | | |
-| The first page of a catalog refresh | None: 16 KiB and one table for a connection | | |
-| The catalog of a long snapshot | None: one copy for each snapshot that is older or newer than the cached catalog | | |
-| Values of an expression that the router evaluates | None: 96 MiB for a thread, during one step | | |
-| The reply to a request to one shard | None: one message for each connection to a node, until its callback has charged or written it | | |
-| HTTP connections | None: 64 | | |
-| Requests that a node has not read | None: the largest message and 32 MiB for each connection to a node; large ones wait, and get 9002 after 5 s | | |
+
+## Charged by the limit on connections
+
+Each connection is charged 40 KiB of the heap at its accept. These are its worst cases, by reading:
+
+| Resource | Bytes |
+|---|---|
+| The idle connection | At most 8 KiB, since 19,000 fit a heap of 160 MiB |
+| The first warnings of the running and the previous statement | 4 KiB |
+| Text values of system variables | 3 KiB: only `session_track_system_variables` and `max_staleness` keep the client's text |
+| The uncharged steps of its two counters of query memory | 4 KiB up to a heap of 940 MiB; above that, a twelfth of the heap for all connections |
+| The syntax tree of a statement under 512 bytes | 16 KiB, if the statement cache does not hold it |
+| The first page of a catalog refresh | 16 KiB and one table, only during its callback |
+| TLS state and an incomplete record | Outside the heap, in BoringSSL; not measured |
+
+The sum is 35 KiB. The heap's budgets add up to 0.72 of it with their reserves, without the read cache. So the worst cases of 20,000 connections and of every budget fit at once
+only from a heap of about 3 GiB. Each fits by itself at any heap.
+
+## Without a budget
+
+| Resource | Worst case | Why it has none |
+|---|---|---|
+| The catalog | 4,096 tables of 128 KiB: 512 MiB encoded, and more decoded | Only an admin's DDL grows it, and a router cannot serve without it. The heap must cover it |
+| Other generations of the catalog, in long snapshots and running statements | Their maps, and the tables that differ from the catalog cached when they were read | The same. Unchanged tables are shared |
+| Values below the step of 1 MiB | 1 MiB and one copied value for a thread, during one step | A value over that size has itself been charged |
+| The reply to a request to one shard | One message for each connection to a node, until its callback has charged or written it | Bytes of a shared connection cannot be refused singly. Many threads that all read rows of 16 MiB from many nodes were not tried |
+| HTTP connections | 64, each with a request line of 4 KiB and headers of 8 KiB | Under 1 MiB |
+| Requests that a node has not read | The largest message and 32 MiB for each connection to a node; large ones wait, and get 9002 after 5 s | Query memory bounds them while their statements run, but not after those have ended. Not tried |

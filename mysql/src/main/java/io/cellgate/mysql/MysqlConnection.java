@@ -64,12 +64,14 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
   private boolean isDisconnected;
 
   private boolean isDumpProgram;
-  private String libraryName = "";
+  private boolean isMariaDbCLibrary;
+  private boolean isMariaDbJavaDriver;
   private Cancellable loginTimeout = Cancellable.NONE;
   private Cancellable readTimeout = Cancellable.NONE;
   private Cancellable writeTimeout = Cancellable.NONE;
   private Cancellable idleCheck = Cancellable.NONE;
   private long lastActivityNanos;
+  private int unreservedPayloadBytes;
 
   public MysqlConnection(Channel channel, int id, ServerSettings settings, ResponseBatch batch) {
     this.channel = channel;
@@ -121,6 +123,11 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
 
   public MemoryBudget getMemoryBudget() {
     return memoryBudget;
+  }
+
+  /** Returns the size of the current command if it is too small for the memory budget, else 0. */
+  public int getUnreservedPayloadBytes() {
+    return unreservedPayloadBytes;
   }
 
   public ResponseWriter getResponses() {
@@ -281,7 +288,7 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
   }
 
   public boolean isMariaDbDumpProgram() {
-    return isDumpProgram && libraryName.equals("libmariadb");
+    return isDumpProgram && isMariaDbCLibrary;
   }
 
   /** Returns whether the current command executes a statement or fetches its rows. */
@@ -291,12 +298,14 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
 
   /** Returns whether the driver sends all statements of a batch before it reads any response. */
   public boolean pipelinesBatches() {
-    return libraryName.equals("MariaDB Connector/J");
+    return isMariaDbJavaDriver;
   }
 
   void identifyClient(Map<String, String> attributes) {
     String name = attributes.getOrDefault(HandshakeResponse.PROGRAM_NAME, "");
-    libraryName = attributes.getOrDefault(HandshakeResponse.LIBRARY_NAME, "");
+    String libraryName = attributes.getOrDefault(HandshakeResponse.LIBRARY_NAME, "");
+    isMariaDbCLibrary = libraryName.equals("libmariadb");
+    isMariaDbJavaDriver = libraryName.equals("MariaDB Connector/J");
     isDumpProgram = name.equals("mysqldump") || name.equals("mariadb-dump");
   }
 
@@ -444,6 +453,8 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
       long responseNanos = lastActivityNanos;
       recordActivity();
       if (isAuthenticated) {
+        unreservedPayloadBytes =
+            payload.length <= PacketDecoder.SMALL_PAYLOAD_BYTES ? payload.length : 0;
         getHandler().recordThinkTime(lastActivityNanos - responseNanos);
         runCommand(payload);
       } else {

@@ -1,8 +1,5 @@
 package io.cellgate.cli.operations;
 
-import java.util.function.Supplier;
-import java.util.List;
-import java.util.ArrayList;
 import static io.cellgate.cli.harness.Queries.execute;
 import static io.cellgate.cli.harness.Queries.executeForCode;
 import static io.cellgate.cli.harness.Queries.queryRows;
@@ -14,7 +11,10 @@ import io.cellgate.cli.harness.Waiting;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** A load balancer sends a driver's KILL to another router than that of its connection. */
@@ -94,12 +94,17 @@ class RemoteKillIT {
       assertThat(startAll(kills).stream().map(CompletableFuture::join)).containsOnly(9004);
 
       List<CompletableFuture<Integer>> debitCodes = startAll(debits);
-      execute(holder, "INSERT INTO accounts VALUES (2, 100)", "BEGIN", "SELECT * FROM accounts FOR UPDATE");
+      execute(
+          holder,
+          "INSERT INTO accounts VALUES (2, 100)",
+          "BEGIN",
+          "SELECT * FROM accounts FOR UPDATE");
       cluster.resume(routerId);
       try (Connection idle = cluster.connect("c");
           Connection killer = cluster.connect("b")) {
         String kill = "KILL QUERY " + queryRows(idle, "SELECT CONNECTION_ID()").getFirst();
-        Waiting.waitUntil("the router serves a later KILL", () -> executeForCode(killer, kill) == 0);
+        Waiting.waitUntil(
+            "the router serves a later KILL", () -> executeForCode(killer, kill) == 0);
       }
       execute(holder, "ROLLBACK");
 
@@ -113,7 +118,8 @@ class RemoteKillIT {
 
   private static List<CompletableFuture<Integer>> startAll(List<Supplier<Integer>> tasks) {
     return tasks.stream()
-        .map(task -> CompletableFuture.supplyAsync(task, Thread.ofPlatform()::start).orTimeout(120, SECONDS))
+        .map(task ->
+            CompletableFuture.supplyAsync(task, Thread.ofPlatform()::start).orTimeout(120, SECONDS))
         .toList();
   }
 

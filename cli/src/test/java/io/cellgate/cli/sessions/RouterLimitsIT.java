@@ -114,6 +114,32 @@ class RouterLimitsIT {
   }
 
   @Test
+  void concurrentLargeValuesAreComputedOrRefused() throws Exception {
+    String sql =
+        IntStream.range(0, 5)
+            .mapToObj("@v%d = REPEAT('x', 15000000)"::formatted)
+            .collect(Collectors.joining(", ", "SET ", ""));
+    List<Callable<Integer>> statements = new ArrayList<>();
+    for (int index = 0; index < 32; index++) {
+      Connection client = connect();
+      statements.add(() -> findErrorCode(client, sql));
+    }
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
+      // Error 1226 comes after all values have been computed.
+      assertThat(executor.invokeAll(statements).stream().map(Future::resultNow))
+          .isSubsetOf(1226, OVERLOADED);
+    }
+    assertThat(findErrorCode(connection, sql)).isEqualTo(1226);
+    assertThat(findErrorCode(connection, sql + ", @last = REPEAT('x', 16000000)")).isEqualTo(3170);
+  }
+
+  @Test
+  void smallHeapLowersTheConnectionLimit() throws SQLException {
+    assertThat(queryRows(connection, "SELECT @@max_connections BETWEEN 6000 AND 6600"))
+        .containsExactly("1");
+  }
+
+  @Test
   void statementThatNeverFitsIsNotRetryable() {
     assertThat(findErrorCode(connection, "SELECT 1 IN (" + "0,".repeat(900_000) + "1)"))
         .isEqualTo(3170);

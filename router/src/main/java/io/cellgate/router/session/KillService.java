@@ -1,6 +1,5 @@
 package io.cellgate.router.session;
 
-import java.util.OptionalLong;
 import static io.cellgate.transport.MalformedMessageException.decodeMessage;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -13,6 +12,7 @@ import io.cellgate.transport.Service;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /**
@@ -61,7 +61,10 @@ final class KillService {
   }
 
   private void killLocalConnection(
-      KillRequest request, OptionalLong requestNanoTime, LoopState caller, Callback<Result> callback) {
+      KillRequest request,
+      OptionalLong requestNanoTime,
+      LoopState caller,
+      Callback<Result> callback) {
     server.visitLoops(
         loop -> killOnLoop(request, requestNanoTime, loop),
         caller,
@@ -72,13 +75,18 @@ final class KillService {
             callback::onFailure));
   }
 
-  private static List<Result> killOnLoop(KillRequest request, OptionalLong requestNanoTime, LoopState loop) {
+  private static List<Result> killOnLoop(
+      KillRequest request, OptionalLong requestNanoTime, LoopState loop) {
     long id = request.connectionId();
     Session target = id == (int) id ? loop.sessions.get((int) id) : null;
     if (target == null) {
       return List.of();
     }
-    boolean isKilled = target.kill(request.rights()::coversOwner, request.isQueryOnly(), requestNanoTime.orElse(loop.loop.nanoTime()));
+    boolean isKilled =
+        target.kill(
+            request.rights()::coversOwner,
+            request.isQueryOnly(),
+            requestNanoTime.orElse(loop.loop.nanoTime()));
     return List.of(isKilled ? Result.KILLED : Result.NOT_OWNER);
   }
 
@@ -103,7 +111,8 @@ final class KillService {
       long requestId = decodeMessage(message, ByteReader::readVarLong);
       if (readType(message) == MessageType.TIME) {
         long now = links.loop().nanoTime();
-        connection.send(writer -> writer.writeVarLong(requestId).writeEnum(MessageType.TIME).writeLong(now));
+        connection.send(
+            writer -> writer.writeVarLong(requestId).writeEnum(MessageType.TIME).writeLong(now));
         return;
       }
       long requestNanoTime = decodeMessage(message, ByteReader::readLong);
@@ -112,7 +121,11 @@ final class KillService {
               links
                   .loop()
                   .execute(() ->
-                      connection.send(writer -> writer.writeVarLong(requestId).writeEnum(MessageType.KILL).writeEnum(result)));
+                      connection.send(writer ->
+                          writer
+                              .writeVarLong(requestId)
+                              .writeEnum(MessageType.KILL)
+                              .writeEnum(result)));
       killLocalConnection(
           decodeMessage(message, KillRequest::readFrom),
           OptionalLong.of(requestNanoTime),

@@ -181,7 +181,7 @@ final class Session implements CommandHandler {
     state.setPreparedCollation(null);
     byte[] text = Arrays.copyOfRange(payload, offset, payload.length);
     ParseCost cost = ParseCost.measureStatement(text, 0, text.length);
-    parseMemory.setBytes(cost.getParsingBytes());
+    setParseBytes(cost.getParsingBytes());
     StatementTemplate template = server.statements.getPreparedTemplate(text, state.getDatabase());
     describeColumns(
         template,
@@ -300,7 +300,10 @@ final class Session implements CommandHandler {
     return state.getPrincipal();
   }
 
-  /** Returns false, and does nothing, unless {@code isPermitted} accepts this session's account. KILL QUERY spares a command that started after {@code requestNanoTime}. */
+  /**
+   * Returns false, and does nothing, unless {@code isPermitted} accepts this session's account.
+   * KILL QUERY spares a command that started after {@code requestNanoTime}.
+   */
   boolean kill(Predicate<Principal> isPermitted, boolean isQueryOnly, long requestNanoTime) {
     if (!isPermitted.test(getPrincipal())) {
       return false;
@@ -322,6 +325,11 @@ final class Session implements CommandHandler {
         connection.getTimeSinceActivity().toSeconds(),
         transaction.isOpen(),
         responder.getStatementText());
+  }
+
+  /** Adds a small payload, and its copy in parameters or text. */
+  private void setParseBytes(long byteCount) {
+    parseMemory.setBytes(byteCount + 2L * connection.getUnreservedPayloadBytes());
   }
 
   private void limitRestrictedConnections() {
@@ -392,9 +400,9 @@ final class Session implements CommandHandler {
 
   private void executeNormalized(NormalizedStatement normalized, byte[] text, int offset) {
     ParseCost cost = ParseCost.measureStatement(text, offset, normalized.getNextOffset());
-    parseMemory.setBytes(cost.getParsingBytes());
+    setParseBytes(cost.getParsingBytes());
     StatementTemplate template = server.statements.getTemplate(normalized, state.getDatabase());
-    parseMemory.setBytes(cost.getRetainedBytes());
+    setParseBytes(cost.getRetainedBytes());
     List<Literal> literals = normalized.getParameters();
     @Nullable Object[] parameters = new Object[literals.size()];
     for (int index = 0; index < parameters.length; index++) {
@@ -498,11 +506,11 @@ final class Session implements CommandHandler {
         state.parameterHistory = parameterHistory;
         StatementTemplate template = cachedTemplate.get();
         if (template == null) {
-          parseMemory.setBytes(cost.getParsingBytes());
+          setParseBytes(cost.getParsingBytes());
           template = server.statements.getPreparedTemplate(text, database);
           cachedTemplate = new WeakReference<>(template);
         }
-        parseMemory.setBytes(cost.getRetainedBytes());
+        setParseBytes(cost.getRetainedBytes());
         responder.beginStatement(template.getStatement(), text, 0, text.length);
         dispatcher.execute(template, parameters, template.getPositionToken());
       } catch (RuntimeException e) {

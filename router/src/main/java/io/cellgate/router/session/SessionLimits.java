@@ -20,9 +20,12 @@ public record SessionLimits(
     Duration loginTimeout,
     Duration writeTimeout,
     long sharedMemoryBytes) {
+  /** Covers what a connection holds outside the budgets. See journal/router-allocations.md. */
+  private static final int HEAP_BYTES_PER_CONNECTION = 40 << 10;
+
   public static final SessionLimits DEFAULT =
       new SessionLimits(
-          20_000,
+          computeMaxConnections(Runtime.getRuntime().maxMemory()),
           64 << 20,
           16_382,
           10_000,
@@ -30,4 +33,8 @@ public record SessionLimits(
           Duration.ofSeconds(10),
           Duration.ofSeconds(600),
           Runtime.getRuntime().maxMemory() / 8);
+
+  private static int computeMaxConnections(long heapBytes) {
+    return Math.clamp(heapBytes / HEAP_BYTES_PER_CONNECTION, 1, 20_000);
+  }
 }

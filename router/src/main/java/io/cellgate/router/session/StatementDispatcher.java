@@ -1,6 +1,7 @@
 package io.cellgate.router.session;
 
 import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.runtime.BudgetReservation;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.router.cluster.ClusterClient;
@@ -16,6 +17,7 @@ import io.cellgate.sql.catalog.Account;
 import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.CatalogCache.Staleness;
 import io.cellgate.sql.catalog.DdlExecutor;
+import io.cellgate.sql.catalog.Names;
 import io.cellgate.sql.metadata.MetadataQueries;
 import io.cellgate.sql.parser.Parser;
 import io.cellgate.sql.type.Numbers;
@@ -100,21 +102,27 @@ final class StatementDispatcher {
     if (reportsToken(statement)) {
       state.repeatToken();
     }
-    ValueBudget.runLimited(() -> {
-      switch (statement) {
-        case SessionStatement session ->
-            state.getWarnings().runCollecting(() -> executeSessionStatement(session, parameters));
-        case DdlStatement ddl -> commitAndRun(() -> authorizeDdl(ddl, template.getDatabase()));
-        case Statement query when MetadataQueries.showsNextIds(query, template.getDatabase()) ->
-            queries.runWithNextIds(template, parameters);
-        case ShowStatement show when show.subject() == ShowStatement.Subject.DATABASES ->
-            runInDumpSnapshot(() ->
-                queries.run(
-                    omitsSystemDatabase() ? StatementTemplate.of(SHOW_USER_DATABASES) : template,
-                    parameters));
-        default -> queries.run(template, parameters);
-      }
-    });
+    ValueBudget.runLimited(this::createValueMemory, () -> dispatchStatement(template, parameters));
+  }
+
+  private BudgetReservation createValueMemory() {
+    return state.getResources().createValueMemory(state::getBudgetOwner);
+  }
+
+  private void dispatchStatement(StatementTemplate template, @Nullable Object[] parameters) {
+    switch (template.getStatement()) {
+      case SessionStatement session ->
+          state.getWarnings().runCollecting(() -> executeSessionStatement(session, parameters));
+      case DdlStatement ddl -> commitAndRun(() -> authorizeDdl(ddl, template.getDatabase()));
+      case Statement query when MetadataQueries.showsNextIds(query, template.getDatabase()) ->
+          queries.runWithNextIds(template, parameters);
+      case ShowStatement show when show.subject() == ShowStatement.Subject.DATABASES ->
+          runInDumpSnapshot(() ->
+              queries.run(
+                  omitsSystemDatabase() ? StatementTemplate.of(SHOW_USER_DATABASES) : template,
+                  parameters));
+      default -> queries.run(template, parameters);
+    }
   }
 
   /** Implements KILL QUERY. */
@@ -147,6 +155,7 @@ final class StatementDispatcher {
       AccessControl.checkAccess(AccessLevel.READ_ONLY, state);
     } else if (!state.hasAccess(AccessLevel.READ_ONLY)) {
       // The account may log in with a database, but must not learn which ones exist.
+      Names.checkLength(name);
       runAndSendOk(() -> state.setDatabase(name));
       return;
     }

@@ -4,6 +4,7 @@ import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.shard.KeyRange;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -26,12 +27,12 @@ final class CatalogObjects {
   }
 
   /** Adds the object stored in one entry of {@link CatalogKeys#OBJECT_RANGE}. */
-  void addEntry(byte[] key, byte[] value) {
+  void addEntry(byte[] key, byte[] value, Catalog known) {
     ByteReader reader = CatalogKeys.openValue(value);
     switch (CatalogKeys.getObjectType(key)) {
       case CatalogKeys.NEXT_TABLE_ID -> nextTableId = reader.readVarLong();
       case CatalogKeys.DATABASE -> putDatabase(Database.readFrom(reader));
-      case CatalogKeys.TABLE -> putTable(CatalogTable.readFrom(reader));
+      case CatalogKeys.TABLE -> putTable(shareTable(CatalogTable.readFrom(reader), value, known));
       case CatalogKeys.ACCOUNT -> putAccount(Account.readFrom(reader));
       default ->
           throw ClusterError.INTERNAL.toException(
@@ -70,6 +71,14 @@ final class CatalogObjects {
       entries.put(CatalogKeys.getVersionKey(id), CatalogKeys.encodeNumber(table.version()));
     });
     return entries;
+  }
+
+  /** Long snapshots and running statements keep old catalogs, which must not each be a copy. */
+  private static CatalogTable shareTable(CatalogTable table, byte[] value, Catalog known) {
+    CatalogTable existing = known.findTableById(table.definition().id());
+    return existing != null && Arrays.equals(encodeValue(existing::writeTo), value)
+        ? existing
+        : table;
   }
 
   private static byte[] encodeValue(Consumer<ByteWriter> writeValue) {

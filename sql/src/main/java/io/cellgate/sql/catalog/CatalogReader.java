@@ -139,7 +139,7 @@ public final class CatalogReader {
     long generation = reader.readVarLong();
     try {
       while (reader.getRemaining() > 0) {
-        objects.addEntry(reader.readBytes(), reader.readBytes());
+        objects.addEntry(reader.readBytes(), reader.readBytes(), known);
       }
     } catch (DatabaseException unknownFormat) {
       callback.onFailure(unknownFormat);

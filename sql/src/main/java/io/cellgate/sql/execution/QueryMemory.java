@@ -6,8 +6,12 @@ import java.util.function.LongSupplier;
 
 /** Counts the memory of one statement against the limits of {@link QueryResources}. */
 public final class QueryMemory {
+  /** The two uncharged steps of each of 20,000 connections take a twelfth of the heap. */
+  private static final int STEPS_PER_HEAP = 12 * 2 * 20_000;
+
   /** Reserving in steps keeps small statements off the budget that event loops share. */
-  private static final long STEP_BYTES = 16 << 10;
+  private static final long STEP_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / STEPS_PER_HEAP, 2 << 10, 16 << 10);
 
   private final BudgetReservation reservation;
   private final long maxBytes;

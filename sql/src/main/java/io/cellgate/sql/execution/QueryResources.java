@@ -1,5 +1,6 @@
 package io.cellgate.sql.execution;
 
+import io.cellgate.core.runtime.BudgetReservation;
 import io.cellgate.core.runtime.SharedBudget;
 import io.cellgate.sql.program.PageLimits;
 import java.util.function.LongSupplier;
@@ -64,6 +65,11 @@ public final class QueryResources {
   /** Returns a counter for syntax trees and plans, which only the router's total limits. */
   public QueryMemory createParseMemory(LongSupplier owner) {
     return new QueryMemory(this, owner, Long.MAX_VALUE);
+  }
+
+  /** Returns a reservation for the values that one step of a statement computes. */
+  public BudgetReservation createValueMemory(LongSupplier owner) {
+    return new BudgetReservation(budget, owner);
   }
 
   SharedBudget getBudget() {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.runtime.BudgetReservation;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.PageMeter;
@@ -191,6 +192,13 @@ abstract class StepwiseExecution implements Execution {
     resume();
   }
 
+  private BudgetReservation createValueMemory() {
+    return context
+        .environment()
+        .getResources()
+        .createValueMemory(context.environment()::getBudgetOwner);
+  }
+
   private void runSteps() {
     while (!waiting && result == null && failure == null) {
       if (resultHandler != null) {
@@ -199,7 +207,8 @@ abstract class StepwiseExecution implements Execution {
         handler.run();
       } else if (cancellation != null) {
         failure = cancellation;
-      } else if (!ValueBudget.callLimited(this::runStep) && cancellation == null) {
+      } else if (!ValueBudget.callLimited(this::createValueMemory, this::runStep)
+          && cancellation == null) {
         return;
       }
     }

@@ -7,6 +7,7 @@ import io.cellgate.sql.Warnings;
 import io.cellgate.sql.type.Assignment;
 import io.cellgate.sql.type.Row;
 import io.cellgate.sql.type.TypeFamily;
+import io.cellgate.sql.type.ValueBudget;
 import io.cellgate.sql.type.Values;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -164,6 +165,7 @@ final class StringFunctions {
       throw SqlError.RESULT_TOO_LONG.toException(
           "The result of a string function is longer than " + MAX_RESULT_LENGTH + " characters");
     }
+    ValueBudget.reserveBytes(length);
   }
 
   private static String joinParts(String separator, List<String> parts) {

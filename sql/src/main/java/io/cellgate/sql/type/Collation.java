@@ -31,6 +31,9 @@ public enum Collation {
   private static final int MAX_ONE_BYTE_WEIGHT = 0x7F;
   private static final int MAX_TWO_BYTE_WEIGHT = 0x3FFF;
   private static final int SEARCH_STEPS = 8;
+
+  private static final int MAX_WEIGHT_BYTES = 3;
+  private static final int KEY_CHARGE_BYTES = 64 << 10;
   private static final int PADDING_THEN_LOWER = 1;
   private static final int PADDING_TO_END = 2;
   private static final int PADDING_THEN_HIGHER = 3;
@@ -175,7 +178,14 @@ public enum Collation {
     int spaceWeight = getSpaceWeight();
     int spaceCount = 0;
     int[] codePointWeight = new int[1];
+    long chargedSize = writer.getSize() + (long) MAX_WEIGHT_BYTES * text.length();
     for (int offset = 0; offset < text.length(); ) {
+      // A character can have eight weights, so the length of the text does not bound its key well.
+      if (writer.getSize() - chargedSize > KEY_CHARGE_BYTES) {
+        chargedSize += KEY_CHARGE_BYTES;
+        // The writer's array doubles, and is then copied.
+        ValueBudget.reserveBytes(3L * writer.getSize());
+      }
       int codePoint = text.codePointAt(offset);
       offset += Character.charCount(codePoint);
       codePointWeight[0] = codePoint;
@@ -219,6 +229,7 @@ public enum Collation {
   }
 
   private byte[] getKey(String text) {
+    ValueBudget.reserveBytes(4L * text.length());
     ByteWriter writer = new ByteWriter(2 * text.length() + 4);
     appendKey(writer, text);
     return writer.toByteArray();

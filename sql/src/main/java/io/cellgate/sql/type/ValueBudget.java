@@ -1,5 +1,6 @@
 package io.cellgate.sql.type;
 
+import io.cellgate.core.runtime.BudgetReservation;
 import io.cellgate.core.shard.ShardProgram;
 import io.cellgate.sql.SqlError;
 import java.util.function.BooleanSupplier;
@@ -32,20 +33,48 @@ public final class ValueBudget {
   /** The planner already shortens pages by the size of their expressions. */
   private static final int MIN_COUNTED_STEPS = 64;
 
+  /** What a thread may compute before it takes the lock of the process's budget. */
+  private static final int UNRESERVED_BYTES = 1 << 20;
+
   private static final ScopedValue<ValueBudget> CURRENT = ScopedValue.newInstance();
 
+  /** Null on a node, which has few threads. */
+  private final @Nullable Supplier<BudgetReservation> createReservation;
+
+  private @Nullable BudgetReservation reservation;
   private long usedBytes;
   private long stepCount;
 
-  private ValueBudget() {}
+  private ValueBudget(@Nullable Supplier<BudgetReservation> createReservation) {
+    this.createReservation = createReservation;
+  }
 
   /** Returns the result of {@code work}, which runs with a new budget. */
   public static <T extends @Nullable Object> T callLimited(Supplier<T> work) {
-    return ScopedValue.where(CURRENT, new ValueBudget()).call(work::get);
+    return callLimited(CURRENT.isBound() ? CURRENT.get().createReservation : null, work);
   }
 
-  public static void runLimited(Runnable work) {
-    ScopedValue.where(CURRENT, new ValueBudget()).run(work);
+  /** Also charges the values of {@code work}, and of nested budgets, to a budget of the process. */
+  public static <T extends @Nullable Object> T callLimited(
+      @Nullable Supplier<BudgetReservation> createReservation, Supplier<T> work) {
+    ValueBudget budget = new ValueBudget(createReservation);
+    try {
+      return ScopedValue.where(CURRENT, budget).call(work::get);
+    } finally {
+      if (budget.reservation != null) {
+        budget.reservation.releaseAll();
+      }
+    }
+  }
+
+  public static void runLimited(Supplier<BudgetReservation> createReservation, Runnable work) {
+    var _ =
+        callLimited(
+            createReservation,
+            () -> {
+              work.run();
+              return true;
+            });
   }
 
   /** Returns {@code program} with a new budget for each page. */
@@ -73,6 +102,25 @@ public final class ValueBudget {
             "The statement copies, computes or searches more than %d bytes of values at once"
                 .formatted(MAX_BYTES));
       }
+      budget.reserveTotal(budget.usedBytes);
+    }
+  }
+
+  /** Throws error 9002 or 3170 unless the process has memory for a value that is about to exist. */
+  public static void reserveBytes(long byteCount) {
+    if (byteCount >= MIN_COUNTED_BYTES && CURRENT.isBound()) {
+      ValueBudget budget = CURRENT.get();
+      budget.reserveTotal(budget.usedBytes + byteCount);
+    }
+  }
+
+  private void reserveTotal(long byteCount) {
+    long missingBytes = byteCount - (reservation == null ? 0 : reservation.getBytes());
+    if (missingBytes > UNRESERVED_BYTES && createReservation != null) {
+      if (reservation == null) {
+        reservation = createReservation.get();
+      }
+      reservation.reserve(missingBytes, SqlError.QUERY_MEMORY_EXCEEDED);
     }
   }
 
@@ -105,7 +153,7 @@ public final class ValueBudget {
 
   /** Returns a test of whether the running program should end its page. */
   public static BooleanSupplier getPageEndTest() {
-    ValueBudget budget = CURRENT.orElse(new ValueBudget());
+    ValueBudget budget = CURRENT.orElse(new ValueBudget(null));
     return () -> budget.usedBytes >= PAGE_BYTES || budget.stepCount >= PAGE_STEPS;
   }
 }

@@ -60,6 +60,18 @@ class CatalogRefreshTest {
     assertThat(newer.join().getTables("app")).hasSize(TABLE_COUNT + 1);
   }
 
+  @Test
+  void generationsShareUnchangedTables() {
+    CompletableFuture<Catalog> older = startRefresh();
+    database.loop.runUntil(older::isDone);
+    database.run("ALTER TABLE t0 ADD COLUMN added INT");
+    CompletableFuture<Catalog> newer = startRefresh();
+    database.loop.runUntil(newer::isDone);
+
+    assertThat(newer.join().findTable("app", "t1")).isSameAs(older.join().findTable("app", "t1"));
+    assertThat(newer.join().findTable("app", "t0").columns()).hasSize(202);
+  }
+
   private CompletableFuture<Catalog> startRefresh() {
     CompletableFuture<Catalog> result = new CompletableFuture<>();
     otherRouter.refresh(

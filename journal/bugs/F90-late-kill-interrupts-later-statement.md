@@ -1,8 +1,8 @@
-# X: A forwarded KILL QUERY interrupts a statement that follows its 9004
+# F90: A forwarded KILL QUERY interrupts a statement that follows its 9004
 
 Verdict: fixed. Test: `RemoteKillIT.killQueryWithUnknownOutcomeSparesLaterStatement`
 
-A model's lead, by reading [F56](F56-kill-reaches-another-router.md)'s fix, then shown on real processes. A router was paused, and eight `KILL QUERY` statements for its connections got 9004 on another router.
+A model's lead, by reading [F56](F56-kill-reaches-another-router.md)'s fix. A model tester of clients reproduced it with a partition, in 3 of 3 runs. In the test, a router was paused, and eight `KILL QUERY` statements for its connections got 9004 on another router.
 Each connection then sent an `UPDATE` that had to wait for a lock. After the resume, six of the eight failed with 1317. A first attempt without the lock showed nothing.
 
 **Cause.** The request stayed in the paused router's socket, and named only a connection.
