@@ -2,7 +2,7 @@
 
 Verdict: fixed. Test: `LockQueueScenarioTest.backlogOfDeadlockingTransactionsDrains`
 
-Found by the simulator: seed 79645, the only failure of 100,000 at commit 8202c94. A seed replays only on its commit.
+Found by the simulator: seed 79645, the only failure of 100,000 at commit 8202c94. On another commit a seed has the same cluster, load and faults, but other timing.
 
 ## Cause
 
@@ -24,6 +24,15 @@ The scenario queues 300 transactions on eight rows, in both layouts:
 | After | 17.8 and 17.6 s | 135, 135 |
 
 Wound-wait needs no detection, but rolls back transactions that only queue.
+
+## The seed is still at the check's limit
+
+It failed again on b7c6b2fb, as the only one of seeds 45,001 to 80,000, and passed on 88b88fbf with no change to the lock table. So a pass of this seed depends on timing, and proves little.
+
+Its trace on b7c6b2fb shows overload and no stall. For 70 s its open-loop clients start 11 transactions a second on the same few rows, with 80 ms between sites. That leaves 322 in the queue, which then end at about 10 a second,
+roughly 4 by commit and 6 as deadlock victims. The five pauses of over 0.6 s each match a client that idles in its transaction. Two transactions remained when the check's 30 s ended, the older 48 s old; a lock wait may take 50 s.
+
+The check and the workload are unchanged. Passing with a margin needs more throughput on contended rows, which was not attempted.
 
 ## Cost
 
