@@ -63,7 +63,8 @@ final class Follower {
     EntryId previous = append.previous();
     // A rejection can start a snapshot, which replaces the log with no further comparison.
     historyCheck.checkTermStarts(append.termStarts());
-    if (!hasEntry(previous)) {
+    long lastIndex = previous.index() + append.entries().size();
+    if (!hasEntry(previous, lastIndex)) {
       long hintIndex = log.findLastIndex(previous.term(), previous.index());
       replica.host.send(
           primaryIndex,
@@ -74,25 +75,27 @@ final class Follower {
       log.adoptTermStarts(append.termStarts());
     }
     for (LogEntry entry : append.entries()) {
-      if (!hasEntry(entry.getId())) {
+      if (!hasEntry(entry.getId(), lastIndex)) {
         if (entry.index() <= log.getLast().index()) {
           log.truncateAbove(entry.index() - 1);
         }
         log.append(entry);
       }
     }
-    matchIndex = Math.max(matchIndex, previous.index() + append.entries().size());
+    matchIndex = Math.max(matchIndex, lastIndex);
   }
 
   /**
-   * Returns whether the log has {@code entry} of the primary's log.
+   * Returns whether the log has {@code entry} of an append that ends at {@code lastIndex}.
    *
    * @throws HistoryConflictException if the primary lacks a committed entry, as after accepted loss
    */
-  private boolean hasEntry(EntryId entry) {
+  private boolean hasEntry(EntryId entry, long lastIndex) {
     boolean contained = log.contains(entry.term(), entry.index());
     historyCheck.checkEntry(entry, contained);
-    if (contained && entry.index() > matchIndex) {
+    // A reverted primary can replace entries that have matched. Each check can read the disk, so of
+    // those only the append's last is compared: its position differs if an earlier one does.
+    if (contained && entry.index() >= Math.min(matchIndex, lastIndex)) {
       historyCheck.checkPosition(entry);
     }
     return contained;

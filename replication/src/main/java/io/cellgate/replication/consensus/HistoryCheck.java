@@ -31,7 +31,7 @@ final class HistoryCheck {
 
   /** A reverted majority can use the term and index of {@code entry} a second time. */
   void checkPosition(EntryId entry) {
-    if (entry.index() >= log.getBase().index()) {
+    if (entry.index() >= log.getBase().index() && !entry.equals(log.getLast())) {
       EntryId own = log.getId(entry.index());
       if (!own.equals(entry)) {
         throw createConflict("entry " + entry, own);

@@ -1,9 +1,11 @@
 package io.cellgate.replication.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cellgate.replication.ClosedPosition;
 import io.cellgate.replication.EntryId;
+import io.cellgate.replication.HistoryConflictException;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.replication.ReplicatedLog;
 import io.cellgate.replication.consensus.RaftMessage.Acknowledgement;
@@ -21,6 +23,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The rules whose violation needs an interleaving too rare for random faults to find. */
 final class ConsensusTest {
@@ -102,6 +106,49 @@ final class ConsensusTest {
 
   private long getCommittedIndex() {
     return node.replica.getCommitted().index();
+  }
+
+  /** The term starts are equal, as when a reverted primary continues its term. */
+  @ParameterizedTest
+  @CsvSource({
+    "true, 1, 2",
+    "true, 1, 4",
+    "true, 3, 4",
+    "false, 1, 2",
+    "false, 1, 4",
+    "false, 3, 4"
+  })
+  void followerStopsAtItsOwnTermAndIndexWithAnotherPosition(
+      boolean hasTimedOut, int previousIndex, int lastIndex) {
+    receiveLog(1, 3, 0, null, 1, 1, 1);
+    node.syncLog();
+    EntryId committed = node.log.getLast();
+    assertThat(node.replica.getCommitted()).isEqualTo(committed);
+    node.advanceMillis(hasTimedOut ? 1000 : 0);
+    assertThat(node.consensus.getPrimaryIndex()).isEqualTo(hasTimedOut ? -1 : 1);
+
+    List<LogEntry> revertedLog =
+        IntStream.rangeClosed(1, lastIndex)
+            .mapToObj(index -> new LogEntry(1, index, index == 1 ? 1 : 10 + index, new byte[0]))
+            .toList();
+    Append append =
+        new Append(
+            1,
+            0,
+            0,
+            revertedLog.get(previousIndex - 1).getId(),
+            new TermStarts(List.of(node.log.getId(1))),
+            lastIndex,
+            0,
+            ClosedPosition.NONE,
+            null,
+            revertedLog.subList(previousIndex, lastIndex));
+
+    assertThatThrownBy(() -> node.receive(1, append))
+        .isInstanceOfSatisfying(
+            HistoryConflictException.class,
+            conflict -> assertThat(conflict.isLossAccepted()).isFalse());
+    assertThat(node.log.getLast()).isEqualTo(committed);
   }
 
   @Test
