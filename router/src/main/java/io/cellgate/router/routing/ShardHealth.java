@@ -33,8 +33,8 @@ final class ShardHealth {
   /** A stall that lasts longer is no ordinary election. */
   private static final long MAX_FAILOVER_STALL_NANOS = MILLISECONDS.toNanos(1500);
 
-  /** Two of the intervals at which a running node reports. */
-  private static final long LIVE_PRIMARY_REPORT_AGE_NANOS = MILLISECONDS.toNanos(100);
+  /** The longest interval between the reports of a node that makes no progress. */
+  private static final long LIVE_PRIMARY_REPORT_AGE_NANOS = MILLISECONDS.toNanos(200);
 
   private static final class ReplicaState {
     final boolean local;

@@ -210,8 +210,10 @@ final class RouterWritesScenarioTest extends Scenario {
       if (round % 10 == 0) {
         start("b", planWrite(Y));
       }
-      assertThat(getDurationMillis(run("a", planWrite(X)))).isLessThan(150);
+      // A commit takes one round trip of 40 ms, and the shortest delay adds 20 ms.
+      assertThat(getDurationMillis(run("a", planWrite(X)))).isLessThan(50);
     }
+    assertThat(countSeenWrites(run("a", planRead(Mode.CUT, X)))).containsExactly(100);
   }
 
   @Test
