@@ -93,8 +93,7 @@ final class WriteScenario {
                   : choose("a = VALUES(a)|b = VALUES(b), a = t.a|b = proposed.b|id = t.id"));
       case 8, 9 -> {
         String assignment = generateAssignment();
-        // If a later row fails, MySQL skips the ids that earlier ones got, and cellgate does not.
-        String limit = assignment.startsWith("id") ? " LIMIT 1" : choose("| LIMIT 1");
+        String limit = choose("| LIMIT 1");
         yield "UPDATE t SET "
             + assignment
             + " WHERE k = "
