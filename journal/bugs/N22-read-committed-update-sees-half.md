@@ -13,6 +13,7 @@ first could have changed since. Over several pages, a later page moved the cut, 
 
 A split page with unlocked reads holds only until its first part ran. A locking statement that returns a continuation repeats that batch with range locks, and keeps them until the
 statement ends, which `ShardSession.endStatement` now reports. The simulator again counts the absent rows of such a statement as observations (T3).
+A second model checked that: only `SKIP LOCKED` is still exempt, and without the range locks seed 188 breaks `AtomicVisibility`.
 
 Validating the scanned ranges instead of locking them was rejected by reading: a bulk UPDATE would get 1213 beside any writer.
 

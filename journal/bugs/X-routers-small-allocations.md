@@ -20,3 +20,6 @@ A statement may have committed when its warnings find no memory, so only their l
 Deriving the limit on connections from the heap would be simpler, but at the worst case of about 256 KiB each, the promised 20,000 would need 5 GiB.
 
 **Cost.** A pipelining client takes a lock of the process for each read. One account can still take all connections, and all files of cursors. Sockets that arrive faster than the limit on connections each second still cause 1040.
+
+A second model checked the tests of unread responses. The existing one fails without the charge (mutant `unread-responses-are-not-charged`), and without the close. None failed without the check that a response
+is still queued, so it added `ClientMemoryTest.smallResponseThatIsSentAtOnceNeedsNoMemory`, which does.

@@ -9,3 +9,6 @@ Drivers and frameworks send it on their own after a write. Connector/J's `getWar
 Another SQLSTATE would still have thrown an error from a committed write. `SHOW WARNINGS` reads no shard, so admission control does not refuse it.
 
 **Cost.** None. The test that expected the refusal now requires the retained rows and the last one.
+
+A second model checked that change. The old expectation was the bug, and the new one is stricter; both tests fail with the refusal. The driver's test would also have passed with enough memory,
+so it now requires the last row, and the committed write.

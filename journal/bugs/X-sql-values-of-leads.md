@@ -16,3 +16,5 @@ For a list of the last kind cellgate gives the result of `OR`.
 **Failed attempt.** Text comparison for every marked operand broke `CASE t WHEN @v`, where MySQL compares times.
 
 **Cost.** A `TIME` key is sought by a string variable only where MySQL does so; this fix at first broke that lookup ([F73](F73-indexed-time-beside-variable.md)). `CAST(@v AS TIME(6))` compares as times in both.
+
+A second model checked the test with the three fixes removed. It failed on the lines of each: `LOCATE` gave 2, the `TIME` equalled the variable, and the ids were 51, 52 and 71.

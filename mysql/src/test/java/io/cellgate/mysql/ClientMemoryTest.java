@@ -65,6 +65,17 @@ class ClientMemoryTest {
   }
 
   @Test
+  void smallResponseThatIsSentAtOnceNeedsNoMemory() {
+    MemoryBudget other = new MemoryBudget(client.bufferBudget, client.handler::getBudgetOwner);
+    other.reserve(WireClient.BUDGET_BYTES);
+    client.sendCommand(QUERY, new byte[1000]);
+    other.release(WireClient.BUDGET_BYTES);
+
+    assertThat(client.readEchoedRow()).hasSize(1000);
+    assertThat(client.channel.isOpen()).isTrue();
+  }
+
+  @Test
   void stalledPayloadClosesConnection() {
     client.channel.freezeTime();
     long timeoutSeconds = EchoHandler.READ_TIMEOUT.toSeconds();

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.KeyRange;
-import java.lang.management.ManagementFactory;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class VersionStoreTest {
@@ -96,27 +97,29 @@ class VersionStoreTest {
   @Test
   void evictedCutHasLateResolvesAndCostsNoVisitOfOtherKeys() {
     VersionStore store = new VersionStore(new MemoryEngine(), 0, 0, new RowCache(1 << 10));
+    // A real entry has one commit position. Here only the first version is above the cut, so each
+    // other key that is visited, in the entry or in the index of keys, appears in the overlay.
     List<Version> later = new ArrayList<>();
     for (int key = 0; key < 100_000; key++) {
-      later.add(
-          new Version(
-              new Write(new ByteWriter().writeByte(9).writeInt(key).toByteArray(), toBytes(0)),
-              11,
-              11));
+      Write write =
+          new Write(new ByteWriter().writeByte(9).writeInt(key).toByteArray(), toBytes(0));
+      later.add(new Version(write, key == 0 ? 11 : 10, 10));
     }
-    store.add(new VersionStore.Change(1, 1, 11, later, List.of(), List.of()));
+    ReadCountingList countedVersions = new ReadCountingList(later);
+    store.add(new VersionStore.Change(1, 1, 11, countedVersions, List.of(), List.of()));
     Version resolved = new Version(new Write(toBytes(1), toBytes(7)), 10, 8);
     store.add(new VersionStore.Change(1, 2, 12, List.of(resolved), List.of(), List.of()));
 
-    assertThat(readAll(store.retainEvicted(10).scan(KeyRange.ALL_KEYS, false)))
-        .isEqualTo(Map.of(1, 7));
+    countedVersions.readCount = 0;
+    SnapshotView view = store.retainEvicted(10);
+    assertThat(view.getOverlay().size()).as("writes in the overlay").isOne();
+    assertThat(countedVersions.readCount).as("reads of the later entry's versions").isOne();
+    assertThat(readAll(view.scan(KeyRange.ALL_KEYS, false))).isEqualTo(Map.of(1, 7));
     assertThat(store.retainEvicted(9).getOverlay()).isEmpty();
-    assertThat(measureCpuNanos(100, () -> store.retainEvicted(10)))
-        .isLessThan(measureCpuNanos(100, () -> store.retain(10)) / 4);
   }
 
   @Test
-  void evictedCutMergesLargeAndSmallResolvesWithoutSortingThem() {
+  void evictedCutMergesLargeAndSmallResolves() {
     VersionStore store = new VersionStore(new MemoryEngine(), 0, 0, new RowCache(1 << 10));
     int[] keySteps = {30_001, 2, 20_000, 3, 50_003, 701};
     for (int index = 1; index <= keySteps.length; index++) {
@@ -137,22 +140,51 @@ class VersionStoreTest {
           .as("the overlays at %d are equal", position)
           .isTrue();
     }
-    List<Write> writes = store.retainEvicted(3).getOverlay();
-    Runnable sortWrites =
-        () -> {
-          Map<byte[], Write> sorted = new TreeMap<>(KeyRange.KEY_ORDER);
-          writes.forEach(write -> sorted.put(write.key(), write));
-        };
-    assertThat(measureCpuNanos(100, () -> store.retainEvicted(3)))
-        .isLessThan(measureCpuNanos(100, sortWrites) / 2);
   }
 
-  private static long measureCpuNanos(int count, Runnable action) {
-    long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-    for (int index = 0; index < count; index++) {
-      action.run();
+  /** A real entry is in key order. Here each pair of keys is swapped, which a sort would undo. */
+  @Test
+  void evictedCutDoesNotSortALargeResolve() {
+    VersionStore store = new VersionStore(new MemoryEngine(), 0, 0, new RowCache(1 << 10));
+    int pairCount = 50_000;
+    List<Version> large = new ArrayList<>();
+    for (int index = 0; index < 2 * pairCount; index++) {
+      byte[] key = new ByteWriter().writeByte(2).writeInt(index ^ 1).toByteArray();
+      large.add(new Version(new Write(key, toBytes(0)), 2, 2));
     }
-    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos;
+    Version earlier = new Version(new Write(toBytes(3), toBytes(0)), 1, 1);
+    Version later = new Version(new Write(toBytes(1), toBytes(0)), 3, 3);
+    store.add(new VersionStore.Change(1, 1, 11, List.of(earlier), List.of(), List.of()));
+    store.add(new VersionStore.Change(1, 2, 12, large, List.of(), List.of()));
+    store.add(new VersionStore.Change(1, 3, 13, List.of(later), List.of(), List.of()));
+
+    List<byte[]> keys = store.retainEvicted(3).getOverlay().stream().map(Write::key).toList();
+    long swappedPairCount =
+        IntStream.range(1, keys.size())
+            .filter(index -> KeyRange.KEY_ORDER.compare(keys.get(index - 1), keys.get(index)) > 0)
+            .count();
+    assertThat(keys.size()).isEqualTo(2 * pairCount + 2);
+    assertThat(swappedPairCount).isEqualTo(pairCount);
+  }
+
+  private static final class ReadCountingList extends AbstractList<Version> {
+    private final List<Version> versions;
+    int readCount;
+
+    ReadCountingList(List<Version> versions) {
+      this.versions = versions;
+    }
+
+    @Override
+    public Version get(int index) {
+      readCount++;
+      return versions.get(index);
+    }
+
+    @Override
+    public int size() {
+      return versions.size();
+    }
   }
 
   private static Map<Integer, Integer> readAll(Cursor cursor) {

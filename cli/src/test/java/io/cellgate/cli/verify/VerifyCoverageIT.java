@@ -25,13 +25,14 @@ class VerifyCoverageIT {
     Path historyFile = directory.resolve("history.jsonl.gz");
     CommandResult result;
     try (TestCluster cluster = TestCluster.start(SHARD_COUNT)) {
-      result = cluster.runCommand(
-          "verify",
-          "--duration=20s",
-          "--rate=10",
-          "--seed=1",
-          "--no-faults",
-          "--history=" + historyFile);
+      result =
+          cluster.runCommand(
+              "verify",
+              "--duration=20s",
+              "--rate=10",
+              "--seed=1",
+              "--no-faults",
+              "--history=" + historyFile);
     }
 
     History history = HistoryFile.read(historyFile);

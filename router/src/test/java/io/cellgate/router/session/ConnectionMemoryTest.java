@@ -12,9 +12,12 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What each connection holds in small amounts counts against the limits of the router. */
@@ -104,8 +107,14 @@ class ConnectionMemoryTest extends SessionFixture {
       assertThat(
               statement.executeUpdate("INSERT IGNORE INTO events VALUES (1)" + ", (1)".repeat(100)))
           .isEqualTo(1);
-      assertThat(statement.getWarnings().getErrorCode()).isEqualTo(1062);
+      // The last code shows that the router had no memory for the list.
+      assertThat(
+              Stream.iterate(statement.getWarnings(), Objects::nonNull, SQLWarning::getNextWarning)
+                  .map(SQLWarning::getErrorCode)
+                  .distinct())
+          .containsExactly(1062, 9002);
     }
+    assertThat(queryRows(client, "SELECT id FROM events")).containsExactly("1");
   }
 
   @Test

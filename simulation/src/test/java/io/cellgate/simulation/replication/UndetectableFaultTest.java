@@ -177,6 +177,20 @@ final class UndetectableFaultTest {
     requirePrimaryWithin30Seconds();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "B3: three rebooted replicas may have old disks, so they wait for the lost site",
+      withExceptions = BrokenPromiseException.class)
+  void shardSurvivesASiteLossDuringTheStartAfterAPowerLoss() {
+    shard.replicas.forEach(SimulatedReplica::powerOff);
+    shard.runFor(2000);
+    shard.getReplicas(0, 1, 2, 3).forEach(SimulatedReplica::start);
+    shard.runFor(2000);
+    shard.getReplicas(0, 1).forEach(SimulatedReplica::powerOff);
+    shard.getReplica(4).start();
+    requirePrimaryWithin30Seconds();
+  }
+
   private void requirePrimaryWithin30Seconds() {
     shard.runFor(30_000);
     requirePromise(shard.getPrimaryIndex() >= 0, "the shard has a primary within 30 s");

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.shard.ShardProgram;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.program.PageLimits;
 import java.util.function.IntFunction;
@@ -98,6 +99,24 @@ class EvaluationCostTest {
     String list = joinTerms(20_000, term -> Integer.toString(term + ROW_COUNT));
     database.run("SELECT id + 0 AS g FROM t GROUP BY g HAVING g IN (" + list + ")");
     assertThat(database.loop.getIoPollCount()).isGreaterThan(5);
+  }
+
+  @Test
+  void queryOfInlineRowsYieldsToIoAndTimersBetweenPages() {
+    database.run(
+        "CREATE TABLE wide (id INT PRIMARY KEY, %s)"
+            .formatted(joinTerms(39, term -> "c" + term + " INT")));
+    int initialPollCount = database.loop.getIoPollCount();
+
+    assertThat(
+            database.run(
+                "SELECT COUNT(*) FROM information_schema.columns a"
+                    + " JOIN information_schema.columns b ON b.table_name = a.table_name"
+                    + " JOIN information_schema.columns c ON c.table_name = a.table_name"
+                    + " WHERE a.table_name = 'wide'"))
+        .containsExactly("64000");
+    assertThat(database.loop.getIoPollCount() - initialPollCount)
+        .isGreaterThanOrEqualTo(64_000 / ShardProgram.MAX_KEYS_PER_PAGE);
   }
 
   @Test

@@ -181,6 +181,30 @@ class IndexBuildTest {
   }
 
   @Test
+  void indexesEnumMemberThatIsAddedAfterTheFirstEntries() {
+    // Enough batches that the build outlasts the two statements.
+    int lastId = 10 * ROW_COUNT;
+    database.run(
+        IntStream.rangeClosed(ROW_COUNT, lastId)
+            .mapToObj(id -> "(7, %d, %d)".formatted(id, id))
+            .collect(Collectors.joining(",", "INSERT INTO t VALUES ", "")));
+    database.run("ALTER TABLE t ADD state ENUM('new', 'paid')");
+    startDdl("CREATE INDEX i ON t (state)");
+    database.loop.runUntil(() -> !getIndexStates().isEmpty());
+    int initialKeyCount = database.cluster.getEntries(1).size();
+    while (database.cluster.getEntries(1).size() == initialKeyCount) {
+      assertThat(database.loop.runNextTask() || builderLoop.runNextTask()).isTrue();
+    }
+    runWithRetry("ALTER TABLE t MODIFY state ENUM('new', 'paid', 'void')");
+    runWithRetry("UPDATE t SET state = 'void' WHERE tenant = 7 AND id = " + lastId);
+    assertThat(getIndexStates()).containsExactly("i write-only");
+    finishDdl();
+
+    assertThat(getIndexStates()).containsExactly("i readable");
+    database.assertStorageIsConsistent();
+  }
+
+  @Test
   void keepsOnlyFinishedKeyOfAutoIncrementColumn() {
     database.run("DROP TABLE t");
     database.run("CREATE TABLE t (tenant INT PRIMARY KEY, id INT AUTO_INCREMENT, KEY old (id))");
