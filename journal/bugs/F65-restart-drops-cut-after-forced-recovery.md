@@ -18,3 +18,6 @@ Not chosen: comparing the cut's position or log index with the epoch's first ent
 
 Cost: version 4 of the description, and a field in `OfferSnapshot`. An older description gets the epoch of its checkpoint's stored entry, which a copy lacks.
 So the upgrade releases copied cuts on a shard that ever had a forced recovery.
+
+A second model checked the changed setup of `recoveryReleasesRetainedSnapshots`. A disk budget of 1 GiB instead of 1 byte removes another cause of a release, and the retried write precedes every fault, so neither loosens it.
+But since this fix, that test also passed if a replica released nothing itself, because a peer's refusal released the cut. `recoveryReleasesCutThatIsOfferedToNoPeer` fails then (mutant `recovery-keeps-retained-cut`).

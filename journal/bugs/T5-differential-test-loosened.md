@@ -13,7 +13,17 @@ Found by a model that read the test's history. CI ran 12 seeds that agreed while
 | Exclusions rested on a comment | `MySqlDefectIT` shows most on MySQL itself, and checks cellgate's result |
 
 **New exclusions.** The stricter test met more defects of MySQL. `MySqlDefectIT` has a row comparison after a `LEFT JOIN`, -1 in a list with 2^64 - 1, a join on a fraction,
-a substituted date, a `REPLACE` that a temporary table cuts, and `SECOND(?)`. It lacks `MD5` and `SHA1` of `GREATEST`, a parameter in `COUNT` beside a `DISTINCT` aggregate, two
-parameters in a grouped `AVG`, the warnings of row comparisons and of counts that no row evaluates, and unsigned overflow of `DIV` in a filter.
+a substituted date, a `REPLACE` that a temporary table cuts, and `SECOND(?)`.
 
 **What stays.** Trailing zeros are ignored in sorted and grouped results, where MySQL's depend on its plan. The limit of 10% refusals is unchanged; CI's seeds have 9.8%.
+
+**A second model checked this**, and found exclusions with no test. It removed them and ran seeds 0 to 399, in which 128 of 199,916 statements differed, and reduced those:
+
+| Exclusion | Outcome |
+|---|---|
+| `LIMIT 1` in an `UPDATE` of ids | Deleted, since W11 is fixed. 120 seeds of `WriteDifferentialIT` agree |
+| `MD5` and `SHA1`; `COUNT` and `SUM` of a parameter beside `DISTINCT`; parameters in a grouped `AVG`; a date literal in `COALESCE`; unsigned overflow in a filter; an upsert of NULL over NULL | MySQL contradicts itself. `MySqlDefectIT` has them now |
+| `NULLIF` of dates and times | Mostly the same. It also hid [a wrong result](X-sql-nullif-as-number-in-another-collation.md), which is fixed |
+| Warnings of row comparisons and of counts that no row evaluates; the type of a sum with `MAX(?)`; `NULLIF` of a date parameter; the error for a JSON function's NULL in a `NOT NULL` column | Open in [W8](W8-more-differences.md), with expected failures in `OpenDifferenceIT` |
+| `CONCAT_WS` of a date literal; a parameter added to `YEAR()` in a grouped `AVG` | Still excluded with no test: the minimal statements that were tried agree |
+| Trailing zeros; warnings of `IF`, `CASE` and similar conditions | Not tried |

@@ -47,3 +47,5 @@ Seed 80211 is MySQL's missing warning for exactly two unparsed bytes, which `Out
 **Failed attempt.** Giving the second parameter of `ABS(?) & ?` MySQL's type, `DOUBLE`, made cellgate refuse a statement that worked.
 
 No finite run can end this suspicion. Mixed types are still generated only one operation deep.
+
+[T5](T5-differential-test-loosened.md) lists five more differences, in forms that the generator excludes.

@@ -28,7 +28,7 @@ Copying that would make working programs store wrong times, and a refusal would 
 |---|---|
 | `NULLIF('12:30', time_column)`, which is 856845975552 in MySQL | Refused with 1235 |
 | `CHAR` digits assigned to an `ENUM` | Both servers agree. The exclusion dated from the comparison with MariaDB, and is deleted |
-| Grouped `SUM(?)`; `CONCAT_WS` and `COALESCE` of a date literal | Both agreed in the minimal statements that were tried, so the test has no pair. They stay excluded, and unproven for larger statements |
+| Grouped `SUM(?)`; `CONCAT_WS` and `COALESCE` of a date literal | `SUM(?)` and `COALESCE` have pairs ([T5](T5-differential-test-loosened.md)). `CONCAT_WS` agreed in the minimal statements that were tried, and stays excluded with no pair |
 | A tester's lead: quoted numbers of 16 digits in `IN` and `CASE` | MySQL rounds them there, but not in `=`. Three pairs. `BETWEEN` agreed |
 
 ## Second review

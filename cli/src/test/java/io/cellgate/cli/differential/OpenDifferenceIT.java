@@ -43,6 +43,9 @@ class OpenDifferenceIT {
           "CREATE TABLE readings (total BIGINT PRIMARY KEY, lowest DOUBLE, price DECIMAL(5,2),"
               + " kind ENUM('a', 'b'), document JSON)");
       client.requireSuccess("INSERT INTO readings VALUES (1, -9223372036854775808, 1, 'a', '1')");
+      client.requireSuccess(
+          "CREATE TABLE documents (id INT PRIMARY KEY, body JSON NOT NULL, created DATETIME)");
+      client.requireSuccess("INSERT INTO documents VALUES (1, '[]', '2024-01-31')");
       client.requireSuccess("SET @starts = '10:00'");
     }
   }
@@ -248,6 +251,46 @@ class OpenDifferenceIT {
       ValuesIT.runStatement(client, "SELECT CAST(? AS UNSIGNED) with STRING:-1x");
     }
     checkAgreement("SELECT @@warning_count");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "W8: only MySQL converts the second pair of operands, and warns",
+      withExceptions = AssertionFailedError.class)
+  void rowComparisonWarnsAboutOperandsThatDoNotDecide() {
+    checkAgreement("SELECT (id, starts) = (0, 'bc') FROM shifts");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "W8: only MySQL converts the count without a row, and warns",
+      withExceptions = AssertionFailedError.class)
+  void constantCountWarnsWithoutRows() {
+    checkAgreement("SELECT SPACE('abc') FROM t");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "W8: the type is LONGLONG, where MySQL has DOUBLE",
+      withExceptions = AssertionFailedError.class)
+  void sumWithMaximumOfStringParameterIsDouble() {
+    checkAgreement("types SELECT COUNT(*) * 2 + MAX(?) FROM shifts with STRING:3");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "W8: the text has a time, where MySQL has only the date",
+      withExceptions = AssertionFailedError.class)
+  void nullIfOfDateParameterHasNoTime() {
+    checkAgreement("SELECT NULLIF(?, created) FROM documents with DATE:2024-02-29");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "W8: the error is 1048, where MySQL gives 1265",
+      withExceptions = AssertionFailedError.class)
+  void nullOfJsonFunctionInNotNullColumnIsTruncatedData() {
+    checkAgreement("UPDATE documents SET body = JSON_EXTRACT(body, '$.missing')");
   }
 
   private void checkAgreement(String statement) {

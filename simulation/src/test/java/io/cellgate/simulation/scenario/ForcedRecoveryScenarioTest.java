@@ -26,6 +26,7 @@ import io.cellgate.transport.protocol.NodeLink;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.RetentionOptions;
+import io.cellgate.transport.protocol.SnapshotKind;
 import io.cellgate.transport.protocol.TransactionId;
 import java.util.List;
 import java.util.Set;
@@ -77,6 +78,23 @@ final class ForcedRecoveryScenarioTest extends Scenario {
             Reply.Failed.class,
             failed ->
                 assertThat(failed.error().hasCode(ClusterError.SNAPSHOT_UNAVAILABLE)).isTrue());
+  }
+
+  /** A holder asks no peer about this cut, so only its own applied epoch can release it. */
+  @Test
+  void recoveryReleasesCutThatIsOfferedToNoPeer() {
+    HostedReplica holder = getReplica(1, 4);
+    retainCut(holder, SnapshotKind.TRANSACTION);
+
+    recoverFromBackups();
+    holder.getNode().start();
+    runForMillis(10_000);
+
+    assertThat(holder.findStatus().retainedSnapshots()).isEmpty();
+    assertThat(callDirectly(holder, SCAN_CUT))
+        .isInstanceOfSatisfying(
+            Reply.Failed.class,
+            failed -> assertThat(failed.error()).hasMessageContaining("forced recovery"));
   }
 
   @Test
@@ -165,12 +183,16 @@ final class ForcedRecoveryScenarioTest extends Scenario {
   }
 
   private void retainExportCut(HostedReplica holder) {
+    retainCut(holder, SnapshotKind.EXPORT);
+  }
+
+  private void retainCut(HostedReplica holder, SnapshotKind kind) {
     long position = runUntilSuccessful("a", planWrite(Y)).getPosition();
     callDirectly(
         holder,
         new Request.RetainSnapshot(
             new Request.ReadOptions(position, Cluster.MAX_STALENESS_NANOS, SECONDS.toNanos(1)),
-            RetentionOptions.createForExport(1, "test", SECONDS.toNanos(600), 1 << 30),
+            new RetentionOptions(1, kind, "", "test", SECONDS.toNanos(600), 1 << 30),
             true));
     assertThat(callDirectly(holder, SCAN_CUT)).isInstanceOf(Reply.Rows.class);
   }

@@ -62,6 +62,9 @@ final class Coercions {
         && (source.getFamily().isNumber() || type.getFamily().isNumber())) {
       return mapBranches(call, type, branch -> convert(branch, type));
     }
+    if (type.getFamily().isNumber() && isCaseInAnotherCollation(operand)) {
+      return convert(operand.getOperands().getFirst(), type);
+    }
     if (isMalformedParameter(operand) && type.getFamily().isStringOrBytes()) {
       return convert(operand.getOperands().getFirst(), type);
     }
@@ -114,6 +117,16 @@ final class Coercions {
           case COALESCE, ANY_VALUE, GREATEST, LEAST -> true;
           default -> false;
         };
+  }
+
+  /** Matches what {@link CollationResolution#applyConnectionCollation} makes of a CASE. */
+  private static boolean isCaseInAnotherCollation(BoundExpression operand) {
+    return operand instanceof Call call
+        && call.operator() == Operator.CONVERT
+        && call.type().getFamily() == TypeFamily.STRING
+        && call.operands().getFirst() instanceof Call inner
+        && inner.operator() == Operator.CASE
+        && inner.type().getFamily() == TypeFamily.STRING;
   }
 
   private static boolean hasDateBranch(BoundExpression operand) {
