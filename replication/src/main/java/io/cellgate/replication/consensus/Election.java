@@ -3,12 +3,14 @@ package io.cellgate.replication.consensus;
 import static io.cellgate.replication.EntryId.LOG_ORDER;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.cellgate.replication.EntryId;
 import io.cellgate.replication.RecoveryEpoch;
 import io.cellgate.replication.ReplicatedLog;
 import io.cellgate.replication.consensus.RaftMessage.VoteKind;
 import io.cellgate.replication.consensus.RaftMessage.VoteRequest;
 import io.cellgate.replication.consensus.RaftMessage.VoteResponse;
 import io.cellgate.replication.log.EntryLog;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -40,6 +42,9 @@ final class Election {
 
   private final Map<Integer, Long> reportedIncarnations = new HashMap<>();
 
+  /** The voters whose last grant named a commit that this log lacks, for the status. */
+  private final BitSet contradictingVoters = new BitSet();
+
   private long promisedLeaseExpiry = Long.MIN_VALUE;
   private long deadline;
   private int lastPrimary = -1;
@@ -50,8 +55,17 @@ final class Election {
   /** Whether this replica has delayed its next campaign for another candidate. It does so once. */
   private boolean yielded;
 
-  /** {@code incarnations} names, by replica, the processes that ran before the campaign began. */
-  private record Campaign(VoteRequest request, Quorum grants, Map<Integer, Long> incarnations) {}
+  /**
+   * One round of requests and its answers.
+   *
+   * @param incarnations names, by replica, the processes that ran before the campaign began
+   * @param unconfirmedVoters the verified voters whose commits this log is not known to contain
+   */
+  private record Campaign(
+      VoteRequest request,
+      Quorum grants,
+      Map<Integer, Long> incarnations,
+      BitSet unconfirmedVoters) {}
 
   private record Grant(int candidate, VoteResponse response) {}
 
@@ -90,6 +104,7 @@ final class Election {
   /** Promises the primary of the current term not to help elect another for a lease length. */
   void promiseLease(int primary, long now) {
     promisedLeaseExpiry = now + ReplicatedLog.LEASE_NANOS;
+    contradictingVoters.clear();
     awaitTimeout(primary, now);
   }
 
@@ -131,8 +146,21 @@ final class Election {
   }
 
   private VoteResponse createResponse(VoteRequest request, boolean granted) {
+    RecoveryState state = getRecoveryState(request);
+    if (!granted) {
+      return new VoteResponse(log.getTerm(), request, granted, state, replica.incarnation);
+    }
+    EntryId recorded = log.getRecordedCommit();
+    EntryId committed =
+        recorded.index() > replica.getCommitted().index() ? recorded : replica.getCommitted();
     return new VoteResponse(
-        log.getTerm(), request, granted, getRecoveryState(request), replica.incarnation);
+        log.getTerm(),
+        request,
+        granted,
+        state,
+        replica.incarnation,
+        committed,
+        log.getTermStarts());
   }
 
   /** Returns how this replica's vote counts for {@code request}, which may be its own. */
@@ -182,16 +210,26 @@ final class Election {
   void onVoteResponse(int voter, VoteResponse response) {
     reportedRecoveryStates.put(voter, response.recoveryState());
     reportedIncarnations.put(voter, response.incarnation());
+    boolean contradicts =
+        response.recoveryState() != RecoveryState.LOSS_ACCEPTED
+            && log.getTermStarts().excludesEntry(response.committed(), response.termStarts());
+    contradictingVoters.set(voter, contradicts);
     boolean isPreVote = response.request().kind() == VoteKind.PRE_VOTE;
     Campaign campaign = isPreVote ? preVote : vote;
     if (!response.granted() || campaign == null || !campaign.request().equals(response.request())) {
       return;
     }
+    if (response.recoveryState() == RecoveryState.VERIFIED
+        && (contradicts || !log.getTermStarts().coversIndex(response.committed().index()))) {
+      campaign.unconfirmedVoters().set(voter);
+    }
+    // Such a voter can follow this log only from an empty disk. At most two miss a forced recovery.
+    RecoveryState countedState = contradicts ? RecoveryState.EMPTY : response.recoveryState();
     // Otherwise successive restores of old disks could add up to the votes of all replicas.
     boolean ranBeforeCampaign =
         Objects.equals(campaign.incarnations().get(voter), response.incarnation());
     if (isPreVote || ranBeforeCampaign || response.recoveryState().countsTowardMajority()) {
-      campaign.grants().set(voter, response.recoveryState(), 0);
+      campaign.grants().set(voter, countedState, 0);
     }
   }
 
@@ -203,7 +241,7 @@ final class Election {
       awaitTimeout(lastPrimary, now);
       yielded = true;
     }
-    if (vote != null && log.isTermDurable() && vote.grants().getValue() != Quorum.NONE) {
+    if (vote != null && log.isTermDurable() && hasQuorum(vote)) {
       VoteKind kind = vote.request().kind();
       awaitTimeout(replica.index, now);
       return kind;
@@ -215,7 +253,7 @@ final class Election {
         preVote = startCampaign(log.getTerm() + 1, VoteKind.PRE_VOTE);
       }
     }
-    if (preVote != null && hasWonPreVote(preVote.grants())) {
+    if (preVote != null && hasWonPreVote(preVote)) {
       long term =
           preVote.grants().includes(RecoveryState.LOSS_ACCEPTED)
               ? RecoveryEpoch.chooseNextTerm(
@@ -226,10 +264,22 @@ final class Election {
     return null;
   }
 
-  private boolean hasWonPreVote(Quorum grants) {
-    if (grants.getValue() == Quorum.NONE) {
+  /**
+   * A restored log may have left the shard's history before the first term that it lists. A
+   * majority of verified replicas can elect one of themselves instead.
+   */
+  private boolean hasQuorum(Campaign campaign) {
+    return campaign.grants().getValue() != Quorum.NONE
+        && (replica.isVerified()
+            || campaign.unconfirmedVoters().cardinality()
+                < Quorum.getMajority(replica.getReplicaCount()));
+  }
+
+  private boolean hasWonPreVote(Campaign campaign) {
+    if (!hasQuorum(campaign)) {
       return false;
     }
+    Quorum grants = campaign.grants();
     if (grants.includes(RecoveryState.LOSS_ACCEPTED)) {
       // Empty replicas must not outvote a running replica that has data.
       return IntStream.range(0, replica.getReplicaCount())
@@ -263,7 +313,7 @@ final class Election {
         replica.host.send(voter, request);
       }
     }
-    return new Campaign(request, grants, Map.copyOf(reportedIncarnations));
+    return new Campaign(request, grants, Map.copyOf(reportedIncarnations), new BitSet());
   }
 
   /** Describes the quorum rule, and each replica as this one last saw it. */
@@ -278,6 +328,9 @@ final class Election {
     for (int index = 0; index < replicaCount; index++) {
       RecoveryState recoveryState = reportedRecoveryStates.get(index);
       String state = recoveryState == null ? "has not answered" : recoveryState.description;
+      if (contradictingVoters.get(index)) {
+        state = "has committed another history";
+      }
       boolean reachable = index == replica.index || replica.host.isConnected(index);
       description.add(replica.replicaIds.get(index) + " " + (reachable ? state : "is unreachable"));
     }

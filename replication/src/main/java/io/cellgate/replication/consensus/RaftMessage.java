@@ -185,18 +185,36 @@ public sealed interface RaftMessage extends Message {
     }
   }
 
-  /** Answers {@code request}. {@code term} and {@code incarnation} are the voter's. */
+  /**
+   * Answers {@code request}. All other fields are the voter's.
+   *
+   * @param committed the last entry that the voter knows to be committed
+   */
   record VoteResponse(
       long term,
       VoteRequest request,
       boolean granted,
       RecoveryState recoveryState,
-      long incarnation)
+      long incarnation,
+      EntryId committed,
+      TermStarts termStarts)
       implements RaftMessage {
+    /** Omits the voter's history, which a denial does not need. */
+    VoteResponse(
+        long term,
+        VoteRequest request,
+        boolean granted,
+        RecoveryState recoveryState,
+        long incarnation) {
+      this(term, request, granted, recoveryState, incarnation, EntryId.NONE, TermStarts.NONE);
+    }
+
     @Override
     public void writeTo(ByteWriter writer) {
       request.writeTo(writeHeader(writer, Type.VOTE_RESPONSE, term));
       writer.writeBoolean(granted).writeEnum(recoveryState).writeLong(incarnation);
+      committed.writeTo(writer);
+      termStarts.writeTo(writer);
     }
 
     static VoteResponse readFrom(long term, ByteReader reader) {
@@ -205,7 +223,9 @@ public sealed interface RaftMessage extends Message {
           (VoteRequest) RaftMessage.readFrom(reader),
           reader.readBoolean(),
           reader.readEnum(RecoveryState.values()),
-          reader.readLong());
+          reader.readLong(),
+          EntryId.readFrom(reader),
+          TermStarts.readFrom(reader));
     }
   }
 

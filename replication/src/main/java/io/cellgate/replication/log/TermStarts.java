@@ -37,6 +37,11 @@ public record TermStarts(List<EntryId> entries) {
     return earlier.isEmpty() ? null : earlier.getLast();
   }
 
+  /** Returns whether this list reaches back to the entry {@code index}. */
+  public boolean coversIndex(long index) {
+    return index == 0 || findStart(index) != null;
+  }
+
   /** Returns whether this list's log certainly lacks {@code entry} of the log of {@code other}. */
   public boolean excludesEntry(EntryId entry, TermStarts other) {
     EntryId start = findStart(entry.index());

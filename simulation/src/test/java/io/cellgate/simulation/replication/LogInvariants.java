@@ -42,6 +42,11 @@ final class LogInvariants {
     primaryByTerm.clear();
   }
 
+  /** Permits positions to repeat, as after a restore of all replicas. */
+  void expireSnapshots() {
+    highestSnapshotByTerm.clear();
+  }
+
   int getElectionCount() {
     return primaryByTerm.size();
   }

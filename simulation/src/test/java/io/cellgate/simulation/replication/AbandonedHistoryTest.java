@@ -1,0 +1,138 @@
+package io.cellgate.simulation.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellgate.replication.EntryId;
+import io.cellgate.simulation.replication.SimulatedReplica.Backup;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** After a whole shard was restored, a minority is restored from a later backup. */
+final class AbandonedHistoryTest {
+  private final SimulatedShard shard = SimulatedShard.create();
+
+  /** What raised the term between the two backups. */
+  private enum TermChange {
+    FORCED_RECOVERY,
+    FEW_ELECTIONS,
+    /** More than a log's list of terms holds. */
+    MANY_ELECTIONS
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "FORCED_RECOVERY, 1",
+    "FORCED_RECOVERY, 2",
+    "FEW_ELECTIONS, 1",
+    "FEW_ELECTIONS, 2",
+    "MANY_ELECTIONS, 1",
+    "MANY_ELECTIONS, 2"
+  })
+  void verifiedReplicasKeepTheirHistory(TermChange change, int restoredCount) {
+    List<Backup> abandoned = abandonHistory(change);
+    EntryId entry = commitEntry();
+    for (int index = 0; index < restoredCount; index++) {
+      restoreReplica(index, abandoned);
+    }
+    shard.replicas.subList(0, restoredCount).forEach(SimulatedReplica::start);
+    shard.runFor(10_000);
+
+    assertThat(shard.replicas.subList(restoredCount, 5))
+        .allMatch(replica -> replica.conflict == null && replica.isVerified());
+    assertThat(shard.replicas.subList(0, restoredCount))
+        .allMatch(replica -> replica.conflict != null && replica.rebuildCount == 0);
+    assertThat(commitEntry().index()).isGreaterThan(entry.index());
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"FORCED_RECOVERY", "FEW_ELECTIONS"})
+  void unverifiedReplicasWaitUntilTheRestoredOneIsEmptied(TermChange change) {
+    List<Backup> abandoned = abandonHistory(change);
+    EntryId entry = commitEntry();
+    shard.replicas.forEach(SimulatedReplica::powerOff);
+    restoreReplica(0, abandoned);
+    shard.replicas.forEach(SimulatedReplica::start);
+    shard.assertNoProgress();
+    assertThat(shard.replicas).allMatch(replica -> replica.conflict == null);
+    assertThat(shard.getReplica(0).log.getStatus().problem())
+        .contains("a-1 has committed another history");
+
+    shard.getReplica(0).wipe();
+    shard.getReplica(0).start();
+    assertThat(commitEntry().index()).isGreaterThan(entry.index());
+  }
+
+  @Test
+  void replicasThatMissedAForcedRecoveryCompleteAQuorumOfAllFive() {
+    List<Backup> backups = createBackups();
+    commitEntry();
+    shard.replicas.forEach(SimulatedReplica::powerOff);
+    for (int index = 0; index < 3; index++) {
+      restoreReplica(index, backups);
+    }
+    shard.invariants.expireCommits();
+    forceRecovery();
+    shard.replicas.forEach(SimulatedReplica::powerOff);
+    shard.corruptionExpected = true;
+    shard.replicas.forEach(SimulatedReplica::start);
+
+    shard.waitUntilHealthy();
+    assertThat(shard.replicas).allMatch(SimulatedReplica::isVerified);
+  }
+
+  /** Returns backups of a history that the shard has left by a restore of all replicas. */
+  private List<Backup> abandonHistory(TermChange change) {
+    List<Backup> earlier = createBackups();
+    switch (change) {
+      case FORCED_RECOVERY -> forceRecovery();
+      case FEW_ELECTIONS -> runElections(5);
+      case MANY_ELECTIONS -> runElections(80);
+    }
+    commitEntry();
+    List<Backup> later = createBackups();
+    for (int index = 0; index < 5; index++) {
+      restoreReplica(index, earlier);
+    }
+    shard.invariants.expireHistory();
+    shard.invariants.expireSnapshots();
+    shard.conflictExpected = true;
+    shard.replicas.forEach(SimulatedReplica::start);
+    return later;
+  }
+
+  private void forceRecovery() {
+    shard.replicas.forEach(SimulatedReplica::powerOff);
+    shard.getReplicas(0, 1, 2).forEach(SimulatedReplica::start);
+    shard.runFor(3000);
+    shard.acceptDataLoss();
+    shard.waitUntilHealthy();
+  }
+
+  private void runElections(int electionCount) {
+    for (int election = 0; election < electionCount; election++) {
+      shard.getReplica(shard.getPrimaryIndex()).restart();
+      shard.waitUntilHealthy();
+    }
+  }
+
+  /** Returns once the running replicas have stored the commit index too. */
+  private EntryId commitEntry() {
+    shard.waitUntilHealthy();
+    EntryId entry = shard.write(shard.getReplica(shard.getPrimaryIndex()), 100);
+    shard.waitUntil("the commit", () -> shard.invariants.isCommitted(entry));
+    shard.runFor(1000);
+    return entry;
+  }
+
+  private List<Backup> createBackups() {
+    return shard.replicas.stream().map(SimulatedReplica::createBackup).toList();
+  }
+
+  private void restoreReplica(int index, List<Backup> backups) {
+    shard.getReplica(index).powerOff();
+    shard.getReplica(index).restore(backups.get(index));
+  }
+}
