@@ -16,6 +16,16 @@ connections detects a stopped process, but not a partition, which looks like a d
 A lease does not help, since they renew it among themselves. The recovered side has the inputs of three destroyed machines, which is the case that the command exists for, so it cannot refuse either.
 Only the operator can tell a hung machine from a destroyed one.
 
+**The argument holds for any design.** Let O be the three old processes and their router, and N the other two replicas with the rebuilt one.
+
+1. N's two original replicas are destroyed with their site. O must acknowledge writes within 30 s, for as long as the site is gone.
+2. O's machines are destroyed, and the operator rebuilds one and forces a recovery. N must acknowledge writes, or a shard that lost three machines never serves again.
+3. No message passes between O and N, and the operator acts as in 2. O has the inputs of 1 and N those of 2, so both acknowledge writes, which can conflict.
+
+A fix must give up 1 or 2. Counting no rebuilt node, or requiring every router to confirm the new epoch, gives up 2. A lease from outside the quorum gives up 1 if its grantor is in N's site,
+and 2 if it is among O's machines. What remains is a channel that works across the partition, such as control of the machines' power, which only the operator has.
+A router that stored the epoch would remove one trigger, its own restart, but not run 3. That was not built: a restored shard would then stay unusable until a file is deleted on every router.
+
 **What changed.** The runbook has a step that powers those machines off before the recovery, and the command says so in its dry run. Without the old machines, at most two replicas miss the recovery.
 
 Known issue: If a forced recovery counts a rebuilt or replaced node whose old machine is only hung or cut off, that machine and two others can form a second quorum. A router that has not seen the recovery, or has restarted since, then acknowledges writes that are lost. Power off the old machines before `force-recovery`, and keep them off.

@@ -1,8 +1,6 @@
 # F80: A storage outage in which stat fails too makes every node exit
 
-Verdict: open. Test: `LogOpenerTest.deviceIsProbedUntilItsMediaErrorEnds`, for the part that is fixed
-
-Known issue: If a storage outage fails the write of an engine's `OWNER` file, or directory operations below a `state` directory that still answers `stat`, a node can exit, and stays down after the outage. No acknowledged write was lost in any run. Run nodes under a supervisor, or run `cluster start` after the outage.
+Verdict: fixed. Test: `StorageErrorIT`
 
 Found by a model tester of the [fix for storage outages](X-recovery-storage-outage-empties-shard.md), with EIO injected by `LD_PRELOAD` into every call on the `state` directories for 12 to 20 s.
 All five nodes logged "Keeping the data" and exited at their first reopen, in 3 of 3 runs. After a restart all rows were there. With EIO only on open, read, write and fsync, no node exits.
@@ -10,10 +8,27 @@ All five nodes logged "Keeping the data" and exited at their first reopen, in 3 
 **Cause.** `NodeProcess.serveUntilCorrupted` creates the log's `FileSystemDisk` outside `LogOpener.openWithRetries`, and a plain `IOException` is not taken for a media error.
 A second exit, seen once: `EngineOwner.claimDirectory` throws `CommandException` for a replica that has just been emptied.
 
-**The part that is fixed.** Before a node reopens its data, it waits until `stat` of `state` returns no media error. In the reproduction no node exits any more, with 1 shard and with 3.
+**First attempt.** Before a node reopened its data, it waited until `stat` of `state` returned no media error. That ended the reproduction, but not the exits for an outage below `state`, or of writes only.
 
-**Not tried.** Treating a media error anywhere in the reopen as one more retry would also end the other exits. But it opens engines while `stat` fails, when an intact file can appear to be missing,
-and a missing file rebuilds a replica at once. An exit discards nothing.
-The manual now states the exit, and its example unit has `RestartSec=3`, which was not run under systemd.
+**Fix.** A media error no longer ends a running node. If it is not one of the log's or an engine's own files, the node closes everything and opens it again a second later, as a supervisor's restart did.
+A replica whose engine cannot be replaced tries again every second while the others serve. Reading the other error paths, and every query of the JDK that hides an error, showed these siblings:
 
-**No Java test of the exits.** The unit test covers only the wait. `StorageOutageIT` gets its EIO from reading `/proc/self/mem`, which cannot fail `stat` or `mkdir`. A test needs a native library or a FUSE file system.
+| With EIO | Before | Now |
+|---|---|---|
+| An emptied replica fails again in the same outage | Three rebuilds in a few seconds, then an exit or a stopped replica | It does not count until the replica has been verified again |
+| `statvfs` | 0 free bytes, so every holder released its retained snapshots | That measurement is skipped |
+| `stat` of `CONFLICT` | The replica stayed stopped for a conflict that it did not have | It waits until the file can be examined, and is not rebuilt meanwhile |
+| Reading `OWNER` | Treated as missing | A media error of the engine |
+| `stat` of the creation or drain marker | Treated as missing | The node tries again |
+| `stat` of an existing directory | `FileAlreadyExistsException`, and an exit | A media error |
+| RocksDB's check for a file | "Unexpected error(5)", and an exit | A media error |
+| Deleting a released checkpoint or a replaced generation | An exit | The files stay until the next open. Such a checkpoint can return, until its lease expires |
+
+`Files.notExists` is true only for ENOENT, so its uses before a deletion or creation were already safe.
+
+**The test** loads a library with `LD_PRELOAD`, since no file can make `stat` or `mkdir` fail with EIO, and a Java `FileSystem` would not reach RocksDB. Without the fix, 8 of its 10 cases fail.
+
+**Unchanged.** A process that is started while its own lock file or `identity.json` cannot be written fails with that error. `identity.json`, `addresses.json`, `instances.json` and a checkpoint
+that return EIO when they are read still count as corrupted, since a bad block must not keep a node down. The node then starts unverified, or drops that snapshot.
+
+**Cost.** A node or replica whose disk fails for good now retries and logs without end, instead of exiting. A bad block in `OWNER` rebuilds its replica. The integration tests need gcc.

@@ -134,13 +134,21 @@ public final class NodeReplication {
 
   /** Stops the log of {@code spec} if it runs, and keeps its entries. It restarts unverified. */
   public void stopReplica(ReplicaSpec spec) {
+    suspendReplica(spec);
+    clockMonitor.checkClocks();
+    rollbackRecord.setVerified(spec.shard(), false);
+    rollbackRecord.update(environment.loop().nanoTime(), clockMonitor);
+  }
+
+  /**
+   * Stops the log of {@code spec} if it runs, as a crash of the process would: it restarts with its
+   * entries, and verified if the rollback-detection record still says so.
+   */
+  public void suspendReplica(ReplicaSpec spec) {
     RaftLog raftLog = raftLogsByShard.remove(spec.shard());
     if (raftLog != null) {
       raftLog.stop();
     }
-    clockMonitor.checkClocks();
-    rollbackRecord.setVerified(spec.shard(), false);
-    rollbackRecord.update(environment.loop().nanoTime(), clockMonitor);
   }
 
   /** Returns whether the stopped replica {@code spec} can start again with its entries. */

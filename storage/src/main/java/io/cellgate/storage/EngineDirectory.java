@@ -1,5 +1,6 @@
 package io.cellgate.storage;
 
+import io.cellgate.core.error.CheckedFiles;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.util.Objects.requireNonNull;
@@ -100,7 +101,7 @@ final class EngineDirectory {
   }
 
   long getFreeBytes() {
-    return root.toFile().getUsableSpace();
+    return CheckedFiles.getFreeBytes(root);
   }
 
   /** Removes what a crash left of unfinished imports and replaced generations. */

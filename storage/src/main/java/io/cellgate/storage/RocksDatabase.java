@@ -1,5 +1,8 @@
 package io.cellgate.storage;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.io.UncheckedIOException;
 import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.shard.KeyValueReader;
@@ -30,6 +33,8 @@ import org.rocksdb.WriteOptions;
  * a flush can outlive its replacement, and a call on a closed handle would crash the JVM.
  */
 final class RocksDatabase implements KeyValueReader {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RocksDatabase.class);
+
   private final Path path;
   private final Options options;
   private final RocksDB database;
@@ -277,7 +282,11 @@ final class RocksDatabase implements KeyValueReader {
     options.close();
     onClosed.run();
     if (obsolete) {
-      EngineDirectory.deleteTree(path);
+      try {
+        EngineDirectory.deleteTree(path);
+      } catch (UncheckedIOException e) {
+        LOGGER.warn("The obsolete files in {} remain until the engine is opened again", path, e);
+      }
     }
   }
 

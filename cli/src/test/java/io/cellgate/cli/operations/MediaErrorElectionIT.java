@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Three replicas of a shard run, of which the first {@code faultyCount} reopen after EIO. */
 class MediaErrorElectionIT {
   @ParameterizedTest
-  @CsvSource({"1, 1", "1, 3", "3, 1"})
+  @CsvSource({"1, 1", "1, 3", "3, 1", "3, 3"})
   void reopenedReplicaIsPrimaryOnlyIfNoOtherCanBe(
       int shardCount, int faultyCount, @TempDir Path directory) throws Exception {
     try (TestCluster cluster = TestCluster.start(shardCount)) {
@@ -43,15 +43,12 @@ class MediaErrorElectionIT {
       String preferredId = replicas.getFirst().id();
       Waiting.waitUntil(
           "the reopened replica is ineligible", () -> isIneligible(cluster, preferredId));
-      // A replica that is reopened without its node is unverified, so these three are no quorum.
-      if (shardCount == 1) {
         Waiting.waitUntil(
             "shard 0 has the expected primary",
             () ->
                 faultyCount < 3
                     ? !getPrimaryId(cluster).equals(preferredId)
                     : cluster.getStatus().findPrimary(0) != null);
-      }
 
       cluster.startStopped();
       Waiting.waitUntil("it is eligible again", () -> !isIneligible(cluster, preferredId));

@@ -1,5 +1,7 @@
 package io.cellgate.core.auth;
 
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.FileAlreadyExistsException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
@@ -22,9 +24,16 @@ public final class PrivateFiles {
     Path parent = directory.toAbsolutePath().getParent();
     if (parent != null && !Files.isDirectory(directory)) {
       createDirectories(parent);
-      Files.createDirectories(
+      try {
+        Files.createDirectories(
           directory,
           PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+      } catch (FileAlreadyExistsException e) {
+        // The JDK also throws this for a directory whose stat fails. This call throws that error.
+        if (!Files.readAttributes(directory, BasicFileAttributes.class).isDirectory()) {
+          throw e;
+        }
+      }
       syncPath(parent);
     }
   }

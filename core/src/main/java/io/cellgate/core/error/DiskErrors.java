@@ -14,7 +14,9 @@ public final class DiskErrors {
    */
   private static final Pattern MEDIA_ERROR =
       Pattern.compile(
-          "Input/output error|I/O error|Bad message|Structure needs cleaning|No data available");
+          "Input/output error|I/O error|Bad message|Structure needs cleaning|No data available"
+              // RocksDB gives only the number when it checks whether a file exists.
+              + "|Unexpected error\\(5\\)");
 
   private static final Pattern DISK_FULL = Pattern.compile("No space left on device");
 

@@ -1,5 +1,6 @@
 package io.cellgate.server.config;
 
+import io.cellgate.core.error.CheckedFiles;
 import io.cellgate.server.CommandException;
 import io.cellgate.storage.RocksEngine;
 import java.nio.file.Path;
@@ -23,7 +24,7 @@ public final class StartupSpace {
 
   /** {@code directory} must exist. */
   public StartupSpace(Path directory) {
-    this(directory, directory.toFile()::getUsableSpace);
+    this(directory, () -> CheckedFiles.getFreeBytes(directory));
   }
 
   StartupSpace(Path directory, LongSupplier getFreeBytes) {

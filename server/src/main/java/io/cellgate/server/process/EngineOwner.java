@@ -1,5 +1,6 @@
 package io.cellgate.server.process;
 
+import io.cellgate.storage.EngineCorruptedException;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.cellgate.core.error.DiskErrors;
@@ -52,9 +53,11 @@ record EngineOwner(long clusterId, int shard) {
   private static String readContent(Path file) {
     try {
       return Files.readString(file, ISO_8859_1);
+    } catch (NoSuchFileException _) {
+      return "";
     } catch (IOException e) {
-      if (e instanceof NoSuchFileException || DiskErrors.isMediaError(e)) {
-        return "";
+      if (DiskErrors.isMediaError(e)) {
+        throw new EngineCorruptedException("Cannot read " + file + ": " + e, e);
       }
       throw new CommandException("cannot read " + file + ": " + e, e);
     }

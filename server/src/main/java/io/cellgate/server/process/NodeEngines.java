@@ -1,5 +1,6 @@
 package io.cellgate.server.process;
 
+import io.cellgate.core.error.CheckedFiles;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.topology.ReplicaSpec;
@@ -144,8 +145,9 @@ final class NodeEngines implements AutoCloseable {
     return getDirectory(stateDirectory, spec).resolve("CONFLICT");
   }
 
+  /** Throws {@link java.io.UncheckedIOException} if the marker cannot be examined. */
   boolean hasConflictMarker(ReplicaSpec spec) {
-    return !Files.notExists(getConflictMarker(spec));
+    return CheckedFiles.isPresent(getConflictMarker(spec));
   }
 
   Engine getEngine(ReplicaSpec spec) {
@@ -155,8 +157,16 @@ final class NodeEngines implements AutoCloseable {
   /** Sets the engine of the stopped replica {@code spec} aside, and opens an empty one. */
   void replaceEngine(ReplicaSpec spec) throws IOException {
     closeEngine(spec);
-    requireNonNull(damagedStates.get(spec)).moveAside();
+    // An attempt that failed may have moved it already.
+    if (CheckedFiles.isPresent(getDirectory(stateDirectory, spec))) {
+      requireNonNull(damagedStates.get(spec)).moveAside();
+    }
     open(spec);
+  }
+
+  /** Returns whether the replica {@code spec} has been emptied, and not verified since. */
+  boolean isAwaitingRebuild(ReplicaSpec spec) {
+    return requireNonNull(damagedStates.get(spec)).isAwaitingRebuild();
   }
 
   /** Opens the engine of the stopped replica {@code spec} again, with its data. */

@@ -1,5 +1,6 @@
 package io.cellgate.server.process;
 
+import io.cellgate.core.error.CheckedFiles;
 import static io.cellgate.server.process.ReplicaStarter.MAX_REBUILD_COUNT;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -93,8 +94,10 @@ public final class NodeProcess {
   }
 
   /**
-   * Returns true with the corrupted log and engine set aside, so that the next run starts empty, or
-   * false with its data intact, to run as a new instance or to retry after a media error.
+   * Returns with the corrupted log and engine set aside, so that the next run starts empty, or with
+   * its data intact, to run as a new instance or to retry after a media error.
+   *
+   * @return whether it began a rebuild that counts toward the limit
    */
   private boolean runUntilCorrupted(StoredInstances instances)
       throws IOException, InterruptedException {
@@ -104,7 +107,7 @@ public final class NodeProcess {
             "node",
             1,
             error -> {
-              if (isCorruption(error) || error instanceof StaleInstanceException) {
+              if (isCorruption(error) || DiskErrors.isMediaError(error) || error instanceof StaleInstanceException) {
                 corruption.add(error);
               } else {
                 ProcessContext.haltProcess(error);
@@ -120,7 +123,7 @@ public final class NodeProcess {
     try {
       cause = serveUntilCorrupted(loops.getLoops().getFirst(), instances, engines, corruption);
     } catch (IOException | RuntimeException e) {
-      if (!isCorruption(e)) {
+      if (!isCorruption(e) && !DiskErrors.isMediaError(e)) {
         throw e;
       }
       cause = e;
@@ -131,6 +134,12 @@ public final class NodeProcess {
       instances.beginNewInstance();
       return false;
     }
+    if (!isCorruption(cause)) {
+      LOGGER.error("Keeping the data in {} and opening it again: {}", stateDirectory, cause.toString());
+      closeResources(loops, engines);
+      waitBeforeReopen();
+      return false;
+    }
     if (DiskErrors.isMediaError(cause) && !rebuildGuard.selectReplaceable(specs).equals(specs)) {
       LOGGER.error(
           "Keeping the data in {} and opening it again, because fewer than three other replicas of one of its shards are running with data: {}",
@@ -138,30 +147,63 @@ public final class NodeProcess {
           cause.toString());
       closeResources(loops, engines);
       ineligibleSpecs.addAll(specs);
-      Thread.sleep(REOPEN_DELAY);
-      // While stat fails, intact files can appear to be missing, so nothing is opened.
-      LogOpener.waitForDevice(
-          () -> Files.readAttributes(stateDirectory, BasicFileAttributes.class));
+      waitBeforeReopen();
       return false;
     }
     LOGGER.error(
         "Rebuilding all replicas of this node from their peers, because its data is corrupted",
         cause);
-    context.counters().getCounter("node_rebuilds_total").increment();
-    DurableFiles.deleteTree(creationMarker);
+    boolean isNewDamage = ReplicaStarter.isNewDamage(cause, damagedState.isAwaitingRebuild());
     // Before anything is closed, so that a crash cannot leave a log without its engine.
-    damagedState.moveAside();
+    boolean isMoved =
+        tryDiskOperation(() -> {
+          DurableFiles.deleteTree(creationMarker);
+          damagedState.moveAside();
+        });
     closeResources(loops, engines);
-    DurableFiles.deleteTree(stateDirectory);
+    if (!isMoved || !isNewDamage) {
+      waitBeforeReopen();
+    }
+    if (!isMoved) {
+      ineligibleSpecs.addAll(specs);
+      return false;
+    }
+    context.counters().getCounter("node_rebuilds_total").increment();
+    while (!tryDiskOperation(() -> DurableFiles.deleteTree(stateDirectory))) {
+      waitBeforeReopen();
+    }
     ineligibleSpecs.clear();
-    return true;
+    return isNewDamage;
+  }
+
+  private void waitBeforeReopen() throws InterruptedException {
+    Thread.sleep(REOPEN_DELAY);
+    LogOpener.waitForDevice(() -> Files.readAttributes(stateDirectory, BasicFileAttributes.class));
+  }
+
+  private interface DiskOperation {
+    void run() throws IOException;
+  }
+
+  /** Returns false if {@code operation} has a media error. Any other error is thrown. */
+  private boolean tryDiskOperation(DiskOperation operation) throws IOException {
+    try {
+      operation.run();
+      return true;
+    } catch (IOException | RuntimeException e) {
+      if (!DiskErrors.isMediaError(e)) {
+        throw e;
+      }
+      LOGGER.error("Cannot close or remove the data in {}: {}", stateDirectory, e.toString());
+      return false;
+    }
   }
 
   private void closeResources(EventLoops loops, NodeEngines engines) throws IOException {
     loops.close();
     engines.close();
     if (openReplication != null) {
-      openReplication.close();
+      tryDiskOperation(openReplication::close);
     }
   }
 
@@ -210,7 +252,7 @@ public final class NodeProcess {
             logDisk,
             new FileSystemDisk(rollbackRecordDirectory),
             context.counters());
-    boolean createCluster = Files.exists(creationMarker);
+    boolean createCluster = CheckedFiles.isPresent(creationMarker);
     NodeReplication replication =
         LogOpener.openWithRetries(
             () ->

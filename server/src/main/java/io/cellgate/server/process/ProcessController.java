@@ -1,5 +1,6 @@
 package io.cellgate.server.process;
 
+import io.cellgate.core.error.CheckedFiles;
 import io.cellgate.node.Replica;
 import io.cellgate.replication.EntryId;
 import io.cellgate.server.CommandException;
@@ -53,7 +54,7 @@ final class ProcessController {
     this.networks = networks;
     this.drainMarker = context.directory().getPath().resolve("draining");
     this.receivedFaultsFile = context.directory().getPath().resolve("faults.json");
-    if (Files.exists(drainMarker)) {
+    if (CheckedFiles.isPresent(drainMarker)) {
       setDraining(true);
     }
     reloadFaults();

@@ -1,5 +1,7 @@
 package io.cellgate.server.process;
 
+import java.util.HashSet;
+import java.io.UncheckedIOException;
 import io.cellgate.core.error.DiskErrors;
 import io.cellgate.core.runtime.Counters;
 import io.cellgate.core.topology.ReplicaSpec;
@@ -54,6 +56,12 @@ final class ReplicaStarter {
   /** The replicas that have stopped after a media error, and keep their log. */
   private final Map<ReplicaSpec, RuntimeException> mediaErrors = new HashMap<>();
 
+  /** The replicas that have not started, because their conflict marker has a media error. */
+  private final Set<ReplicaSpec> specsWithUnknownMarker = new HashSet<>();
+
+  /** The replicas whose log is discarded, and whose engine a media error kept from being replaced. */
+  private final Set<ReplicaSpec> specsAwaitingEngine = new HashSet<>();
+
   /** The unverified replicas whose engine was deleted, as the runbook does to end a conflict. */
   private final Set<ReplicaSpec> specsWithDeletedEngine = ConcurrentHashMap.newKeySet();
 
@@ -82,6 +90,14 @@ final class ReplicaStarter {
     this.rebuilds = counters.getCounter("node_rebuilds_total");
   }
 
+  /**
+   * Returns whether a rebuild for {@code cause} counts toward {@link #MAX_REBUILD_COUNT}. A media
+   * error before the previous rebuild has ended can belong to the same outage.
+   */
+  static boolean isNewDamage(Throwable cause, boolean isAwaitingRebuild) {
+    return !isAwaitingRebuild || !DiskErrors.isMediaError(cause);
+  }
+
   /** Starts all replicas. {@code openErrors} are those of {@link NodeEngines#openAll}. */
   void startAll(Map<ReplicaSpec, RuntimeException> openErrors) throws IOException {
     loop.execute(() -> {
@@ -90,9 +106,10 @@ final class ReplicaStarter {
     });
     for (ReplicaSpec spec : specs) {
       RuntimeException error = openErrors.get(spec);
-      if (engines.hasConflictMarker(spec)) {
-        reportConflict(spec);
-      } else if (error == null) {
+      if (!checkConflictMarker(spec)) {
+        continue;
+      }
+      if (error == null) {
         startReplica(spec);
       } else {
         handleCorruption(spec, error);
@@ -103,6 +120,14 @@ final class ReplicaStarter {
 
   /** Runs about once a second. */
   void runRebuilds() throws IOException {
+    for (ReplicaSpec spec : List.copyOf(specsWithUnknownMarker)) {
+      if (checkConflictMarker(spec)) {
+        reopenReplica(spec);
+      }
+    }
+    for (ReplicaSpec spec : List.copyOf(specsAwaitingEngine)) {
+      startWithEmptyEngine(spec);
+    }
     for (Corruption next = corruptions.poll(); next != null; next = corruptions.poll()) {
       handleCorruption(next.spec(), next.cause());
     }
@@ -134,6 +159,33 @@ final class ReplicaStarter {
       Replica replica = node.getReplicas().get(spec.id());
       return replica != null && replica.getStatus().replication().verified();
     });
+  }
+
+  /** Returns whether {@code spec} is known to have no conflict marker, and so may start. */
+  private boolean checkConflictMarker(ReplicaSpec spec) {
+    boolean hasMarker;
+    try {
+      hasMarker = engines.hasConflictMarker(spec);
+    } catch (UncheckedIOException e) {
+      if (!DiskErrors.isMediaError(e)) {
+        throw e;
+      }
+      deferStart(spec, specsWithUnknownMarker, e);
+      return false;
+    }
+    specsWithUnknownMarker.remove(spec);
+    stopReasons.remove(spec.id());
+    if (hasMarker) {
+      reportConflict(spec);
+    }
+    return !hasMarker;
+  }
+
+  private void deferStart(ReplicaSpec spec, Set<ReplicaSpec> retriedSpecs, Exception cause) {
+    if (retriedSpecs.add(spec)) {
+      LOGGER.error("Replica {} starts once this I/O error ends: {}", spec.id(), cause.toString());
+    }
+    stopReasons.put(spec.id(), "it is stopped until an I/O error ends; check the disk");
   }
 
   private void startReplica(ReplicaSpec spec) throws IOException {
@@ -174,7 +226,7 @@ final class ReplicaStarter {
   private void handleCorruption(ReplicaSpec spec, RuntimeException cause) throws IOException {
     throwIfOnlyReplica(cause);
     if (DiskErrors.isMediaError(cause)) {
-      loop.execute(() -> replication.stopReplica(spec));
+      loop.execute(() -> replication.suspendReplica(spec));
       stopReasons.put(
           spec.id(), "it is stopped after an I/O error, and keeps its data; check the disk");
       mediaErrors.put(spec, cause);
@@ -211,6 +263,10 @@ final class ReplicaStarter {
         spec.id(),
         cause.toString());
     ineligibleSpecs.add(spec);
+    reopenReplica(spec);
+  }
+
+  private void reopenReplica(ReplicaSpec spec) throws IOException {
     try {
       engines.reopenEngine(spec);
     } catch (EngineCorruptedException e) {
@@ -256,14 +312,15 @@ final class ReplicaStarter {
     throwIfOnlyReplica(cause);
     node.stopReplica(spec.id(), () -> corruptions.add(new Corruption(spec, cause)));
     if (DiskErrors.isMediaError(cause)) {
-      replication.stopReplica(spec);
+      replication.suspendReplica(spec);
     } else {
       replication.discardReplica(spec);
     }
   }
 
   private void rebuildReplica(ReplicaSpec spec, RuntimeException cause) throws IOException {
-    if (rebuildCounts.merge(spec, 1, Integer::sum) > MAX_REBUILD_COUNT) {
+    if (isNewDamage(cause, engines.isAwaitingRebuild(spec))
+        && rebuildCounts.merge(spec, 1, Integer::sum) > MAX_REBUILD_COUNT) {
       stopReasons.put(
           spec.id(), "it is stopped, because its data is corrupted repeatedly; check the disk");
       LOGGER.error(
@@ -278,7 +335,21 @@ final class ReplicaStarter {
     rebuilds.increment();
     ineligibleSpecs.remove(spec);
     loop.execute(() -> replication.discardReplica(spec));
-    engines.replaceEngine(spec);
+    startWithEmptyEngine(spec);
+  }
+
+  private void startWithEmptyEngine(ReplicaSpec spec) throws IOException {
+    try {
+      engines.replaceEngine(spec);
+    } catch (IOException | RuntimeException e) {
+      if (!DiskErrors.isMediaError(e)) {
+        throw e;
+      }
+      deferStart(spec, specsAwaitingEngine, e);
+      return;
+    }
+    specsAwaitingEngine.remove(spec);
+    stopReasons.remove(spec.id());
     startReplica(spec);
   }
 
