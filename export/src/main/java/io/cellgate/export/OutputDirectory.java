@@ -1,5 +1,7 @@
 package io.cellgate.export;
 
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.DirectoryStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -33,9 +35,13 @@ import org.jspecify.annotations.Nullable;
  * The files of an export, which all of its workers share. A file is written under {@code .work} and
  * gets its final name only when it is complete and durable.
  *
+ * <p>The path can come to name another export's directory. So each temporary file has a name of this
+ * process's own, and the directory is checked after its creation: the rename then succeeds only in
+ * the right one.
+ *
  * <pre>
  * TABLE/shard-SSSS-PPPPP.parquet   manifest.json
- * .work/job.json   .work/shard-S.json   .work/shard-S.tmp   .work/lock
+ * .work/job.json   .work/shard-S.json   .work/shard-S.RUN.tmp   .work/lock
  * </pre>
  */
 final class OutputDirectory implements AutoCloseable {
@@ -46,7 +52,12 @@ final class OutputDirectory implements AutoCloseable {
 
   private final Path root;
   private final Path workDirectory;
+  private final UUID runId = UUID.randomUUID();
   private @Nullable FileChannel lockFile;
+  private @Nullable Object lockFileKey;
+
+  /** The job that this process has found or written. */
+  private @Nullable ExportJob ownJob;
 
   OutputDirectory(Path root) {
     this.root = root.toAbsolutePath().normalize();
@@ -73,10 +84,25 @@ final class OutputDirectory implements AutoCloseable {
 
   /** Takes {@code shard} until this object is closed; false if another process has it. */
   boolean tryLockShard(int shard) throws IOException {
-    return tryLock(shard + 1L);
+    requireSameDirectory();
+    if (!tryLock(shard + 1L)) {
+      return false;
+    }
+    try (DirectoryStream<Path> abandonedFiles =
+        Files.newDirectoryStream(workDirectory, "shard-" + shard + ".*tmp")) {
+      for (Path file : abandonedFiles) {
+        Files.deleteIfExists(file);
+      }
+    }
+    return true;
   }
 
   @Nullable ExportJob findJob() throws IOException {
+    ownJob = readJob();
+    return ownJob;
+  }
+
+  private @Nullable ExportJob readJob() throws IOException {
     ExportJob job = readJson(workDirectory.resolve("job.json"), ExportJob.class);
     if (job != null && (job.version() < 1 || job.version() > ExportJob.VERSION)) {
       throw new ExportException(
@@ -88,6 +114,7 @@ final class OutputDirectory implements AutoCloseable {
 
   void writeJob(ExportJob job) throws IOException {
     writeJson(workDirectory.resolve("job.json"), job);
+    ownJob = job;
     syncPath(root);
   }
 
@@ -101,7 +128,11 @@ final class OutputDirectory implements AutoCloseable {
   }
 
   @Nullable Manifest findManifest() throws IOException {
-    return readJson(root.resolve("manifest.json"), Manifest.class);
+    Manifest manifest = readJson(root.resolve("manifest.json"), Manifest.class);
+    if (manifest != null && ownJob != null && manifest.position() != ownJob.cut().position()) {
+      throw createReplacedError();
+    }
+    return manifest;
   }
 
   /** Writes {@code manifest}, after checking that each of its files is still there. */
@@ -124,11 +155,42 @@ final class OutputDirectory implements AutoCloseable {
 
   /** Starts the temporary file of {@code shard} anew. */
   OutputStream createTemporaryFile(int shard) throws IOException {
-    Files.deleteIfExists(getTemporaryFile(shard));
-    return PrivateFiles.openOutput(getTemporaryFile(shard), CREATE_NEW);
+    return openTemporaryFile(getTemporaryFile(shard));
+  }
+
+  private OutputStream openTemporaryFile(Path file) throws IOException {
+    requireSameDirectory();
+    OutputStream output = PrivateFiles.openOutput(file, CREATE_NEW);
+    try {
+      requireSameDirectory();
+      return output;
+    } catch (IOException | RuntimeException e) {
+      output.close();
+      throw e;
+    }
+  }
+
+  private void requireSameDirectory() throws IOException {
+    if ((ownJob != null && !ownJob.equals(readJob()))
+        || (lockFile != null && !Objects.equals(lockFileKey, findLockFileKey()))) {
+      throw createReplacedError();
+    }
+  }
+
+  private @Nullable Object findLockFileKey() throws IOException {
+    try {
+      return Files.readAttributes(workDirectory.resolve("lock"), BasicFileAttributes.class).fileKey();
+    } catch (NoSuchFileException _) {
+      return null;
+    }
+  }
+
+  private ExportException createReplacedError() {
+    return new ExportException(root + " was moved, deleted or replaced while this export ran");
   }
 
   void deleteFile(String relativePath) throws IOException {
+    requireSameDirectory();
     Path path = root.resolve(relativePath);
     if (Files.deleteIfExists(path)) {
       syncPath(requireNonNull(path.getParent()));
@@ -141,6 +203,7 @@ final class OutputDirectory implements AutoCloseable {
 
   /** Gives the shard's temporary file its final name, and returns that relative to the root. */
   String publishFile(String table, int shard, int part, FileFormat format) throws IOException {
+    requireSameDirectory();
     String path = formatFilePath(table, shard, part, format);
     PrivateFiles.createDirectories(root.resolve(encodeDirectoryName(table)));
     syncPath(root);
@@ -181,6 +244,7 @@ final class OutputDirectory implements AutoCloseable {
     if (lockFile == null) {
       PrivateFiles.createDirectories(workDirectory);
       lockFile = FileChannel.open(workDirectory.resolve("lock"), CREATE, WRITE);
+      lockFileKey = findLockFileKey();
     }
     try {
       return lockFile.tryLock(offset, 1, false) != null;
@@ -206,7 +270,7 @@ final class OutputDirectory implements AutoCloseable {
   private void writeJson(Path file, Object value) throws IOException {
     Path temporaryFile = workDirectory.resolve(UUID.randomUUID() + ".tmp");
     String text = MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(value) + "\n";
-    try (OutputStream output = PrivateFiles.openOutput(temporaryFile, CREATE_NEW)) {
+    try (OutputStream output = openTemporaryFile(temporaryFile)) {
       output.write(text.getBytes(UTF_8));
     }
     moveDurably(temporaryFile, file);
