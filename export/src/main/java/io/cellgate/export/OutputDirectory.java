@@ -1,7 +1,5 @@
 package io.cellgate.export;
 
-import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.DirectoryStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -21,9 +19,11 @@ import java.io.OutputStream;
 import java.net.URLEncoder;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.HexFormat;
 import java.util.Locale;
 import java.util.Objects;
@@ -35,9 +35,9 @@ import org.jspecify.annotations.Nullable;
  * The files of an export, which all of its workers share. A file is written under {@code .work} and
  * gets its final name only when it is complete and durable.
  *
- * <p>The path can come to name another export's directory. So each temporary file has a name of this
- * process's own, and the directory is checked after its creation: the rename then succeeds only in
- * the right one.
+ * <p>The path can come to name another export's directory. So each temporary file has a name of
+ * this process's own, and the directory is checked after its creation: the rename then succeeds
+ * only in the right one.
  *
  * <pre>
  * TABLE/shard-SSSS-PPPPP.parquet   manifest.json
@@ -179,7 +179,8 @@ final class OutputDirectory implements AutoCloseable {
 
   private @Nullable Object findLockFileKey() throws IOException {
     try {
-      return Files.readAttributes(workDirectory.resolve("lock"), BasicFileAttributes.class).fileKey();
+      return Files.readAttributes(workDirectory.resolve("lock"), BasicFileAttributes.class)
+          .fileKey();
     } catch (NoSuchFileException _) {
       return null;
     }

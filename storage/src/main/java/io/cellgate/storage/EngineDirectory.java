@@ -1,11 +1,11 @@
 package io.cellgate.storage;
 
-import io.cellgate.core.error.CheckedFiles;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.auth.PrivateFiles;
+import io.cellgate.core.error.CheckedFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -43,12 +43,12 @@ class MediaErrorElectionIT {
       String preferredId = replicas.getFirst().id();
       Waiting.waitUntil(
           "the reopened replica is ineligible", () -> isIneligible(cluster, preferredId));
-        Waiting.waitUntil(
-            "shard 0 has the expected primary",
-            () ->
-                faultyCount < 3
-                    ? !getPrimaryId(cluster).equals(preferredId)
-                    : cluster.getStatus().findPrimary(0) != null);
+      Waiting.waitUntil(
+          "shard 0 has the expected primary",
+          () ->
+              faultyCount < 3
+                  ? !getPrimaryId(cluster).equals(preferredId)
+                  : cluster.getStatus().findPrimary(0) != null);
 
       cluster.startStopped();
       Waiting.waitUntil("it is eligible again", () -> !isIneligible(cluster, preferredId));

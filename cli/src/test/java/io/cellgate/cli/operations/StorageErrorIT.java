@@ -1,9 +1,9 @@
 package io.cellgate.cli.operations;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static io.cellgate.cli.harness.Queries.execute;
 import static io.cellgate.cli.harness.Queries.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.cellgate.cli.harness.CommandResult;
 import io.cellgate.cli.harness.TestCluster;

@@ -1,15 +1,15 @@
 package io.cellgate.core.auth;
 
-import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.FileAlreadyExistsException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashSet;
 import java.util.List;
@@ -26,8 +26,8 @@ public final class PrivateFiles {
       createDirectories(parent);
       try {
         Files.createDirectories(
-          directory,
-          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+            directory,
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
       } catch (FileAlreadyExistsException e) {
         // The JDK also throws this for a directory whose stat fails. This call throws that error.
         if (!Files.readAttributes(directory, BasicFileAttributes.class).isDirectory()) {

@@ -1,11 +1,11 @@
 package io.cellgate.server.process;
 
-import io.cellgate.storage.EngineCorruptedException;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.cellgate.core.error.DiskErrors;
 import io.cellgate.server.CommandException;
 import io.cellgate.server.config.DurableFiles;
+import io.cellgate.storage.EngineCorruptedException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;

@@ -1,8 +1,8 @@
 package io.cellgate.server.process;
 
-import io.cellgate.core.error.CheckedFiles;
 import static java.util.Objects.requireNonNull;
 
+import io.cellgate.core.error.CheckedFiles;
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.server.CommandException;
 import io.cellgate.storage.Engine;

@@ -1,9 +1,9 @@
 package io.cellgate.server.process;
 
-import io.cellgate.core.error.CheckedFiles;
 import static io.cellgate.server.process.ReplicaStarter.MAX_REBUILD_COUNT;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.cellgate.core.error.CheckedFiles;
 import io.cellgate.core.error.DiskErrors;
 import io.cellgate.core.position.PositionClock;
 import io.cellgate.core.topology.ReplicaSpec;
@@ -107,7 +107,9 @@ public final class NodeProcess {
             "node",
             1,
             error -> {
-              if (isCorruption(error) || DiskErrors.isMediaError(error) || error instanceof StaleInstanceException) {
+              if (isCorruption(error)
+                  || DiskErrors.isMediaError(error)
+                  || error instanceof StaleInstanceException) {
                 corruption.add(error);
               } else {
                 ProcessContext.haltProcess(error);
@@ -135,7 +137,8 @@ public final class NodeProcess {
       return false;
     }
     if (!isCorruption(cause)) {
-      LOGGER.error("Keeping the data in {} and opening it again: {}", stateDirectory, cause.toString());
+      LOGGER.error(
+          "Keeping the data in {} and opening it again: {}", stateDirectory, cause.toString());
       closeResources(loops, engines);
       waitBeforeReopen();
       return false;

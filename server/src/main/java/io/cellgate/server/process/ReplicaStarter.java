@@ -1,7 +1,5 @@
 package io.cellgate.server.process;
 
-import java.util.HashSet;
-import java.io.UncheckedIOException;
 import io.cellgate.core.error.DiskErrors;
 import io.cellgate.core.runtime.Counters;
 import io.cellgate.core.topology.ReplicaSpec;
@@ -16,7 +14,9 @@ import io.cellgate.storage.EngineCorruptedException;
 import io.cellgate.transport.Network;
 import io.cellgate.transport.netty.NettyEventLoop;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -59,7 +59,9 @@ final class ReplicaStarter {
   /** The replicas that have not started, because their conflict marker has a media error. */
   private final Set<ReplicaSpec> specsWithUnknownMarker = new HashSet<>();
 
-  /** The replicas whose log is discarded, and whose engine a media error kept from being replaced. */
+  /**
+   * The replicas whose log is discarded, and whose engine a media error kept from being replaced.
+   */
   private final Set<ReplicaSpec> specsAwaitingEngine = new HashSet<>();
 
   /** The unverified replicas whose engine was deleted, as the runbook does to end a conflict. */
