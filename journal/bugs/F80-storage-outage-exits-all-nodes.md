@@ -21,7 +21,7 @@ A replica whose engine cannot be replaced tries again every second while the oth
 | Reading `OWNER` | Treated as missing | A media error of the engine |
 | `stat` of the creation or drain marker | Treated as missing | The node tries again |
 | `stat` of an existing directory | `FileAlreadyExistsException`, and an exit | A media error |
-| RocksDB's check for a file | "Unexpected error(5)", and an exit | A media error |
+| RocksDB's checks for a file or directory, which no run hit | A text without the error's name, and an exit | A media error |
 | Deleting a released checkpoint or a replaced generation | An exit | The files stay until the next open. Such a checkpoint can return, until its lease expires |
 
 `Files.notExists` is true only for ENOENT, so its uses before a deletion or creation were already safe.

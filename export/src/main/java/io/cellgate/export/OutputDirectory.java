@@ -199,7 +199,7 @@ final class OutputDirectory implements AutoCloseable {
   }
 
   Path getTemporaryFile(int shard) {
-    return workDirectory.resolve("shard-" + shard + ".tmp");
+    return workDirectory.resolve("shard-" + shard + "." + runId + ".tmp");
   }
 
   /** Gives the shard's temporary file its final name, and returns that relative to the root. */

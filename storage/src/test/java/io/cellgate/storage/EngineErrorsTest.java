@@ -5,6 +5,7 @@ import static io.cellgate.storage.EngineContract.readAll;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cellgate.core.error.DiskErrors;
 import io.cellgate.core.shard.KeyValueReader;
 import java.io.File;
 import java.io.IOException;
@@ -75,6 +76,16 @@ final class EngineErrorsTest {
 
     unblockFile(table);
     assertThat(readAll(engine)).hasSize(TABLE_COUNT);
+  }
+
+  @Test
+  void failedCheckForAFileOrDirectoryIsAMediaError() {
+    assertThat(
+            List.of(
+                "Unexpected error(5) accessing file `CURRENT' ",
+                "`generation-0' exists but is not a directory"))
+        .map(message -> EngineErrors.translate(generation, new RocksDBException(message)))
+        .allMatch(DiskErrors::isMediaError);
   }
 
   @Test

@@ -15,8 +15,8 @@ public final class DiskErrors {
   private static final Pattern MEDIA_ERROR =
       Pattern.compile(
           "Input/output error|I/O error|Bad message|Structure needs cleaning|No data available"
-              // RocksDB gives only the number when it checks whether a file exists.
-              + "|Unexpected error\\(5\\)");
+              // RocksDB's texts for EIO of access, and for any error of a directory's stat.
+              + "|Unexpected error\\(5\\)|exists but is not a directory");
 
   private static final Pattern DISK_FULL = Pattern.compile("No space left on device");
 
