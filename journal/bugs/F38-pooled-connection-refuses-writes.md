@@ -1,24 +1,21 @@
-# F38: A pooled MariaDB Connector/J connection refuses autocommit writes after 1213
+# F38: A pooled connection refuses autocommit writes after 1213 without ROLLBACK
 
 Verdict: open. Test: `PooledRollbackTest.autocommitWriteSucceedsWithoutPing`
 
-Known issue: if `START TRANSACTION` on a MariaDB Connector/J connection with autocommit on ends in 1213, and the connection returns to its pool without `ROLLBACK`, later borrowers' autocommit writes get 1213 until a transaction starts or the pool pings it. No data is lost. Send `ROLLBACK` after every error, or use `setAutoCommit(false)`.
+Known issue: if `START TRANSACTION` on a connection with autocommit on ends in 1213, and the client sends no `ROLLBACK`, its autocommit writes get 1213, and so do those of a pool's later borrowers, until a transaction starts or the connection is reset. No data is lost. Send `ROLLBACK` after every error.
 
-Found by a model tester of this round's fixes, with HikariCP: 30 of 30 later writes failed.
+Found by a model tester of this round's fixes, with HikariCP and MariaDB Connector/J: 30 of 30 later writes failed.
 
 ## Cause
 
-[N14](N14-batch-continues-after-rollback.md)'s fix refuses these writes, because the driver sends a whole batch before it reads an error.
-
-## Partial fix
-
-`COM_PING` ends the refusal, since no batch contains one. It does not if an earlier error can have hidden the rollback. HikariCP pings only a connection that was
-idle for 500 ms, so a busy one stays affected.
+The fixes of [N14](N14-batch-continues-after-rollback.md) and [F85](F85-queued-writes-commit-after-rollback.md) refuse these writes, because any client can have queued writes of the failed transaction.
 
 ## Rejected
 
 A later write has the same bytes as the rest of a batch. A limit on the time or the number of refusals would let a slow or long batch commit in part.
 Closing the connection would turn a known rollback into an unknown outcome for every batch.
 
-A second attempt took a query for the end of a batch. But the driver accepts `SELECT ... FOR UPDATE` inside `executeBatch`, and a proxy recorded the same bytes for that batch as for three
+A second attempt took a query for the end of a batch. But MariaDB Connector/J accepts `SELECT ... FOR UPDATE` inside `executeBatch`, and a proxy recorded the same bytes for that batch as for three
 single statements. A batch whose sender pauses between them also has the same timing. So every rule that admits the later write also lets some batch commit in part.
+
+Until F85, `COM_PING` ended the refusal. But an asynchronous driver can queue a ping between two writes.

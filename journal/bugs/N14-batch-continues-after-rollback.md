@@ -22,4 +22,4 @@ I rejected refusing every statement of every client until ROLLBACK. MySQL lets a
 
 ## Cost
 
-Three documented codes change inside transactions. The guard depends on the driver's `_client_name`; another client that pipelines gets MySQL's behaviour.
+Three documented codes change inside transactions. The guard depended on the driver's `_client_name` until [F85](F85-queued-writes-commit-after-rollback.md).

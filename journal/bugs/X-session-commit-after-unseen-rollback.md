@@ -16,8 +16,7 @@ After the router has rolled back a read-write transaction in reply to a query or
 That refusal ends the state too, since no driver discards it. So a retry loop without `ROLLBACK` still ends. OK packets keep the transaction flag meanwhile, or
 MariaDB's driver would skip `COMMIT` and `ROLLBACK`. Queries of `information_schema`, and those without a table, keep the transaction, like `SHOW`.
 
-With autocommit on, a write outside a transaction commits at once, as in MySQL, and ends the state. It is refused only where the error is known to get lost:
-for a pipelining driver, after rows, and after `KILL QUERY`.
+Since [F85](F85-queued-writes-commit-after-rollback.md), that includes the autocommit writes of every client.
 
 ## Cost
 

@@ -59,10 +59,7 @@ final class CommandDispatcher {
         statements.getBinding(readStatementId(reader)).reset();
         handler.acknowledgeCommand();
       }
-      case PING -> {
-        handler.recordPing();
-        handler.acknowledgeCommand();
-      }
+      case PING -> handler.acknowledgeCommand();
       case QUIT -> connection.closeAfterOutput();
       case INIT_DB -> handler.useDatabase(new String(reader.readRemaining(), UTF_8));
       case FIELD_LIST -> handler.listFields(reader.readTerminatedString());

@@ -56,9 +56,6 @@ public interface CommandHandler {
 
   String getStatistics();
 
-  /** Called before COM_PING is answered. */
-  default void recordPing() {}
-
   /** Answers OK to a command that the protocol layer has run, such as COM_PING. */
   void acknowledgeCommand();
 

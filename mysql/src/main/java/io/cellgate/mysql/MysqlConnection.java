@@ -65,7 +65,6 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
 
   private boolean isDumpProgram;
   private boolean isMariaDbCLibrary;
-  private boolean isMariaDbJavaDriver;
   private Cancellable loginTimeout = Cancellable.NONE;
   private Cancellable readTimeout = Cancellable.NONE;
   private Cancellable writeTimeout = Cancellable.NONE;
@@ -296,16 +295,10 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
     return dispatcher.isStatementCommand();
   }
 
-  /** Returns whether the driver sends all statements of a batch before it reads any response. */
-  public boolean pipelinesBatches() {
-    return isMariaDbJavaDriver;
-  }
-
   void identifyClient(Map<String, String> attributes) {
     String name = attributes.getOrDefault(HandshakeResponse.PROGRAM_NAME, "");
     String libraryName = attributes.getOrDefault(HandshakeResponse.LIBRARY_NAME, "");
     isMariaDbCLibrary = libraryName.equals("libmariadb");
-    isMariaDbJavaDriver = libraryName.equals("MariaDB Connector/J");
     isDumpProgram = name.equals("mysqldump") || name.equals("mariadb-dump");
   }
 

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Tells one client that its transaction was rolled back. Drivers assume what MySQL does: only a
  * write or a locking read of the application rolls back, and only with error 1213. They discard
- * errors elsewhere, so no COMMIT succeeds until the client has shown that it knows.
+ * errors elsewhere, and queue statements, so nothing commits until the client ends the transaction.
  */
 final class RollbackErrors {
   /**
@@ -40,14 +40,14 @@ final class RollbackErrors {
   /** The error with which the previous statement ended an open transaction, else null. */
   private @Nullable DatabaseException lastRollback;
 
-  /** The error that ended a read-write transaction, until ROLLBACK, BEGIN or a refused COMMIT. */
+  /**
+   * The error that ended a read-write transaction or prevented its BEGIN, until ROLLBACK, BEGIN or a
+   * COMMIT that is refused with 1213.
+   */
   private @Nullable DatabaseException unacknowledgedRollback;
 
-  /** Whether an error preceded {@link #unacknowledgedRollback}. A batch throws only its first. */
-  private boolean hasEarlierError;
-
-  /** Whether the batch that met {@link #unacknowledgedRollback} has ended, and has thrown it. */
-  private boolean hasBatchEnded;
+  /** Whether the running statement has tried to commit, explicitly or implicitly. */
+  private boolean hasAttemptedCommit;
 
   RollbackErrors(SessionState state) {
     this.state = state;
@@ -61,6 +61,11 @@ final class RollbackErrors {
 
   void beginStatement() {
     lastRollback = null;
+    hasAttemptedCommit = false;
+  }
+
+  void recordCommitAttempt() {
+    hasAttemptedCommit = true;
   }
 
   void recordCommit(boolean hasWrites) {
@@ -86,8 +91,12 @@ final class RollbackErrors {
     boolean wasOpen = transaction.isOpen();
     boolean keepsTransaction =
         statement == null ? !state.connection.isStatementCommand() : isAuxiliary(statement);
+    boolean isFailedBegin =
+        hasAttemptedCommit && state.getSettings().isAutocommit && opensTransaction(statement);
+    if (isFailedBegin && unacknowledgedRollback == null) {
+      unacknowledgedRollback = error;
+    }
     if (!error.isRollback() || keepsTransaction) {
-      hasEarlierError |= unacknowledgedRollback == null;
       transaction.endAfterFailure(false);
       if (isCommitted && TRANSIENT_ERRORS.stream().anyMatch(error::hasCode)) {
         return createFailedAfterCommitError(error);
@@ -102,8 +111,7 @@ final class RollbackErrors {
     boolean isReadWrite = (wasOpen || usesRows) && transaction.isReadWrite();
     transaction.endAfterFailure(true);
     lastRollback = wasOpen ? error : null;
-    hasBatchEnded = false;
-    if (isErrorAlwaysReported(statement)) {
+    if (endsTransaction(statement) && !isFailedBegin) {
       unacknowledgedRollback = null;
     } else if (isReadWrite && unacknowledgedRollback == null) {
       unacknowledgedRollback = error;
@@ -128,11 +136,6 @@ final class RollbackErrors {
     }
   }
 
-  /** No batch contains a ping, which a pool sends before it lends an idle connection. */
-  void recordPing() {
-    hasBatchEnded = !hasEarlierError;
-  }
-
   boolean isUnacknowledged() {
     return unacknowledgedRollback != null;
   }
@@ -140,21 +143,18 @@ final class RollbackErrors {
   void acknowledge() {
     unacknowledgedRollback = null;
     lastRollback = null;
-    hasEarlierError = false;
   }
 
+  /** Also applies to an autocommit write, which may be a queued write of the failed transaction. */
   void checkCommit() {
-    if (unacknowledgedRollback != null) {
-      throw createRepeatedError(unacknowledgedRollback);
+    if (unacknowledgedRollback == null) {
+      return;
     }
-  }
-
-  /** Refuses the rest of a pipelined batch. Any other client has gone on, as MySQL permits. */
-  void checkAutocommitWrite() {
-    if (state.connection.pipelinesBatches() && !hasBatchEnded) {
-      checkCommit();
-    }
-    acknowledge();
+    // 1213 would invite a retry of the transaction that may have committed.
+    throw unacknowledgedRollback.hasCode(ClusterError.OUTCOME_UNKNOWN)
+        ? ClusterError.OUTCOME_UNKNOWN.toException(
+            "No transaction began, because the previous commit's outcome is unknown; send ROLLBACK")
+        : createRepeatedError(unacknowledgedRollback);
   }
 
   /**
@@ -177,10 +177,17 @@ final class RollbackErrors {
     };
   }
 
-  /** No driver discards the error of these statements. BEGIN can be part of a batch. */
-  private static boolean isErrorAlwaysReported(@Nullable Statement statement) {
+  /** Returns whether {@code statement} commits, and then opens a transaction that may write. */
+  private static boolean opensTransaction(@Nullable Statement statement) {
+    return statement instanceof SessionStatement.Begin begin
+        ? !begin.consistentSnapshot() && !Boolean.TRUE.equals(begin.readOnly())
+        : statement instanceof SessionStatement.Commit commit && commit.chain();
+  }
+
+  /** No write of the transaction follows these statements, and no driver discards their error. */
+  private boolean endsTransaction(@Nullable Statement statement) {
     return statement instanceof SessionStatement.Commit
-        || statement instanceof SessionStatement.SetVariables
+        || (statement instanceof SessionStatement.SetVariables && hasAttemptedCommit)
         || statement instanceof SessionStatement.LockTables
         || statement instanceof SessionStatement.UnlockTables
         || statement instanceof DdlStatement;

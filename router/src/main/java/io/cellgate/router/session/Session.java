@@ -226,11 +226,6 @@ final class Session implements CommandHandler {
   }
 
   @Override
-  public void recordPing() {
-    transaction.rollbacks.recordPing();
-  }
-
-  @Override
   public void acknowledgeCommand() {
     state.diagnostics.keepConditions();
     responder.sendOk();

@@ -237,7 +237,7 @@ public final class TransactionState {
       throw createReadOnlyError();
     }
     if (access == Plan.Access.WRITE && !isOpen()) {
-      rollbacks.checkAutocommitWrite();
+      rollbacks.checkCommit();
     }
     if (access == Plan.Access.LOCK && isOpen() && kind != Kind.READ_WRITE) {
       prepareSharedLocks();
@@ -379,6 +379,7 @@ public final class TransactionState {
   }
 
   public void commit(Callback<Long> callback) {
+    rollbacks.recordCommitAttempt();
     checkNotLost();
     rollbacks.checkCommit();
     if (transaction != null) {

@@ -13,19 +13,21 @@ import java.sql.Statement;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A pool passes on a connection of MariaDB Connector/J that has sent no ROLLBACK after 1213. */
+/** A pool passes on a connection that has sent no ROLLBACK after 1213. */
 class PooledRollbackTest extends SessionFixture {
+  /** An asynchronous driver can queue a ping between two writes of the failed transaction. */
   @Test
-  void autocommitWriteSucceedsAfterPing() throws SQLException {
+  void pingKeepsRefusal() throws SQLException {
     Connection client = connectAndCauseConflict();
     assertThat(client.isValid(0)).isTrue();
-    execute(client, INCREMENT);
+    assertFails(client, INCREMENT, 1213);
+    execute(client, "ROLLBACK", INCREMENT);
     assertThat(queryRow(connection, TOTAL)).isEqualTo("61");
   }
 
   @Test
   @ExpectedToFail(
-      value = "F38: without a ping, a later write looks like the rest of a pipelined batch",
+      value = "F38: a later write looks like a queued write of the failed transaction",
       withExceptions = SQLTransactionRollbackException.class)
   void autocommitWriteSucceedsWithoutPing() throws SQLException {
     execute(connectAndCauseConflict(), INCREMENT);

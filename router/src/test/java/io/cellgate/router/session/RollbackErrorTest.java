@@ -47,7 +47,8 @@ class RollbackErrorTest extends SessionFixture {
     Connection limited = connectWithLimits();
     execute(limited, "BEGIN", INCREMENT);
     assertRolledBack(limited, "SET @a = REPEAT('x', 2000)", 9002);
-    execute(limited, "COMMIT");
+    assertFails(limited, INCREMENT, 1213);
+    assertFails(limited, "COMMIT", 1213);
     assertThat(queryRow(limited, TOTAL)).isEqualTo("60");
   }
 

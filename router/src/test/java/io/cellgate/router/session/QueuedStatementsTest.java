@@ -1,0 +1,109 @@
+package io.cellgate.router.session;
+
+import static io.cellgate.router.session.Sql.assertFails;
+import static io.cellgate.router.session.Sql.execute;
+import static io.cellgate.router.session.Sql.queryRow;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.mysql.cj.jdbc.JdbcConnection;
+import io.cellgate.core.error.ClusterError;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Any client can have queued statements before it reads the error that ended their transaction. */
+class QueuedStatementsTest extends SessionFixture {
+  @ParameterizedTest
+  @ValueSource(strings = {"mysql", "mariadb"})
+  void scriptLosesOnlyTheWholeFailedTransaction(String driver) throws SQLException {
+    connection = server.connectWithOptions(driver, "");
+    causeConflict();
+    assertFails(connection, INCREMENT, 1213);
+    assertFails(connection, "INSERT INTO stock VALUES (4, 40)", 1213);
+    assertFails(connection, "DELETE FROM stock", 1213);
+    assertFails(connection, "COMMIT", 1213);
+    assertThat(queryRow(connection, TOTAL)).isEqualTo("60");
+
+    execute(connection, INCREMENT, "BEGIN", INCREMENT, "COMMIT");
+    assertThat(queryRow(connection, TOTAL)).isEqualTo("62");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"mysql", "mariadb"})
+  void retryFromBeginNeedsNoRollback(String driver) throws SQLException {
+    connection = server.connectWithOptions(driver, "");
+    causeConflict();
+    assertFails(connection, INCREMENT, 1213);
+    execute(connection, "BEGIN", INCREMENT, "COMMIT", INCREMENT);
+    assertThat(queryRow(connection, TOTAL)).isEqualTo("62");
+  }
+
+  @Test
+  void statementsThatEndNoTransactionKeepRefusal() throws SQLException {
+    causeConflict();
+    assertFails(connection, "ROLLBACK TO SAVEPOINT nested", 1305);
+    assertFails(connection, "RELEASE SAVEPOINT nested", 1305);
+    execute(
+        connection,
+        "SAVEPOINT second",
+        "SHOW WARNINGS",
+        "SET autocommit = 1",
+        "UNLOCK TABLES",
+        TOTAL,
+        TOTAL + " FOR UPDATE");
+    assertFails(connection, INCREMENT, 1213);
+    assertFails(connection, "COMMIT", 1213);
+  }
+
+  @Test
+  void laterMultiStatementPacketIsRefused() throws SQLException {
+    connection = server.connectWithOptions("mysql", "allowMultiQueries=true");
+    causeConflict();
+    assertFails(connection, INCREMENT + "; COMMIT", 1213);
+    execute(connection, "BEGIN; " + INCREMENT + "; COMMIT");
+    assertThat(queryRow(connection, TOTAL)).isEqualTo("61");
+  }
+
+  @Test
+  void resetEndsRefusal() throws SQLException {
+    causeConflict();
+    connection.unwrap(JdbcConnection.class).resetServerState();
+    execute(connection, INCREMENT);
+    assertThat(queryRow(connection, TOTAL)).isEqualTo("61");
+  }
+
+  @Test
+  void refusedChainedCommitKeepsRefusal() throws SQLException {
+    causeConflict();
+    assertFails(connection, "COMMIT AND CHAIN", 1213);
+    assertFails(connection, INCREMENT, 1213);
+    assertFails(connection, "COMMIT", 1213);
+    assertThat(queryRow(connection, TOTAL)).isEqualTo("60");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "BEGIN, CONFLICT",
+    "BEGIN, OUTCOME_UNKNOWN",
+    "COMMIT AND CHAIN, CONFLICT",
+    "COMMIT AND CHAIN, OUTCOME_UNKNOWN"
+  })
+  void transactionThatFailedToBeginDoesNotAutocommit(String begin, ClusterError error)
+      throws SQLException {
+    execute(connection, "BEGIN", INCREMENT);
+    cluster.commitFailures.add(error);
+    assertFails(connection, begin, error.getCode());
+    assertFails(connection, "DELETE FROM stock", error.getCode());
+    assertFails(connection, "COMMIT", error.getCode());
+    assertThat(queryRow(connection, "SELECT COUNT(*) FROM stock")).isEqualTo("3");
+    execute(connection, "ROLLBACK", INCREMENT);
+  }
+
+  private void causeConflict() throws SQLException {
+    execute(connection, "BEGIN", INCREMENT, "SAVEPOINT nested");
+    cluster.failures.add(ClusterError.CONFLICT);
+    assertFails(connection, INCREMENT, 1213);
+  }
+}
