@@ -5,6 +5,7 @@ import io.cellgate.mysql.StatementDescription;
 import io.cellgate.sql.ast.SessionStatement;
 import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.catalog.Catalog;
+import io.cellgate.sql.catalog.TableGuard;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.ParameterInference;
 import io.cellgate.sql.expression.ParameterSignature;
@@ -56,7 +57,7 @@ final class StatementTemplate {
   record BoundPlan(CompiledPlan compiled, @Nullable Object[] values) {}
 
   private record CachedSignature(
-      ParameterSignature signature, long catalogGeneration, Collation connectionCollation) {}
+      ParameterSignature signature, List<TableGuard> guards, long catalogGeneration, Collation connectionCollation) {}
 
   private final ParsedStatement parsed;
   private final @Nullable String database;
@@ -122,7 +123,7 @@ final class StatementTemplate {
     return new StatementDescription(
         parameterCount == 0
             ? ResultColumns.NONE
-            : WireColumns.describeParameters(getSignature(catalog, parameterCount, state)),
+            : WireColumns.describeParameters(getSignature(catalog, parameterCount, state).signature()),
         columns);
   }
 
@@ -169,31 +170,33 @@ final class StatementTemplate {
   }
 
   private static ParameterSignature.Binding bindValues(
-      ParameterSignature signature, @Nullable Object[] parameters, SessionState state) {
+      CachedSignature cached, @Nullable Object[] parameters, SessionState state) {
     return state.isPrepared()
-        ? state.parameterHistory.bindValues(signature, parameters)
-        : signature.bindValues(parameters);
+        ? state.parameterHistory.bindValues(cached.signature(), cached.guards(), parameters)
+        : cached.signature().bindValues(parameters);
   }
 
-  private ParameterSignature getSignature(Catalog catalog, int parameterCount, SessionState state) {
+  private CachedSignature getSignature(Catalog catalog, int parameterCount, SessionState state) {
     long generation = catalog.getGeneration();
     Collation collation = state.getStatementCollation();
     List<CachedSignature> cachedSignatures = signatures;
     for (CachedSignature cached : cachedSignatures) {
       if (cached.catalogGeneration() == generation && cached.connectionCollation() == collation) {
-        return cached.signature();
+        return cached;
       }
     }
     PlanContext context =
         createContext(catalog, ParameterSlot.ofValues(new Object[parameterCount]), state);
     ParameterInference inference = new ParameterInference(parameterCount);
     Plan plan = Planner.inferParameters(rewriteStatement(catalog, state), context, inference);
-    ParameterSignature signature = inference.createSignature();
+    List<TableGuard> guards = plan.tables().stream().map(table -> table.guard()).toList();
+    CachedSignature signature =
+        new CachedSignature(inference.createSignature(), guards, generation, collation);
     // A parameter can take its type from a variable of this connection.
     if (plan.isCacheable()) {
       signatures =
           Stream.concat(
-                  Stream.of(new CachedSignature(signature, generation, collation)),
+                  Stream.of(signature),
                   cachedSignatures.stream()
                       .filter(cached -> cached.connectionCollation() != collation))
               .toList();

@@ -1,5 +1,8 @@
 package io.cellgate.sql.expression;
 
+import io.cellgate.sql.catalog.TableGuard;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,15 +10,22 @@ import org.jspecify.annotations.Nullable;
  * takes from its values replace the derived ones in later executions.
  */
 public final class ParameterHistory {
-  private record Replacement(ParameterSignature derived, ParameterSignature current) {}
+  private record Replacement(
+      ParameterSignature derived, List<TableGuard> guards, ParameterSignature current) {
+    boolean hasTableVersions(List<TableGuard> otherGuards) {
+      return guards.size() == otherGuards.size()
+          && IntStream.range(0, guards.size())
+              .allMatch(index -> guards.get(index).isSameVersion(otherGuards.get(index)));
+    }
+  }
 
   private @Nullable Replacement replacement;
 
-  /** {@code derived} is the statement's signature in the current catalog. */
+  /** {@code derived} and {@code guards} are those of the statement in the current catalog. */
   public ParameterSignature.Binding bindValues(
-      ParameterSignature derived, @Nullable Object[] parameters) {
+      ParameterSignature derived, List<TableGuard> guards, @Nullable Object[] parameters) {
     // MySQL also starts anew whenever it prepares the statement again.
-    if (replacement != null && replacement.current().roundsExactValue(derived, parameters)) {
+    if (replacement != null && (!replacement.hasTableVersions(guards) || replacement.current().roundsExactValue(derived, parameters))) {
       replacement = null;
     }
     ParameterSignature current =
@@ -24,7 +34,7 @@ public final class ParameterHistory {
             : derived;
     ParameterSignature.Binding binding = current.bindValues(parameters);
     if (!binding.usesDerivedTypes()) {
-      replacement = new Replacement(derived, derived.withTypesOf(binding));
+      replacement = new Replacement(derived, guards, derived.withTypesOf(binding));
     }
     return binding;
   }
