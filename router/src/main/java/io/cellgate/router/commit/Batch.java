@@ -14,6 +14,7 @@ import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Reply.Outcome;
 import io.cellgate.transport.protocol.Request;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -65,6 +66,9 @@ final class Batch {
   private boolean awaitsRound;
   private boolean awaitsReplies;
   private boolean isCancelled;
+
+  /** The error of the last attempt, if it must hold at the strong cut before it is reported. */
+  private @Nullable DatabaseException deferredError;
 
   /** Whether the shard has kept the writes, since its lock wait has outlasted the commit's id. */
   private boolean isCommitDeferred;
@@ -132,6 +136,10 @@ final class Batch {
     if (!snapshot.isPerStatement() && !transaction.isAutocommit()) {
       startRound();
     }
+    sendRepeatableWorks();
+  }
+
+  private void sendRepeatableWorks() {
     Set<Participant> targets = new LinkedHashSet<>(repeatableWorks.keySet());
     targets.addAll(transaction.getUnconfirmedParticipants());
     send(List.copyOf(targets));
@@ -164,12 +172,23 @@ final class Batch {
         replies -> {
           awaitsReplies = false;
           DatabaseException error = ReplyCollector.findError(replies);
-          if (error != null) {
+          if (error != null && !fixesSnapshot(error)) {
             fail(error);
           } else if (transaction.isRunning(this)) {
+            deferredError = error;
             continueBatch();
           }
         });
+  }
+
+  /** An error such as an overflow is a result, so later statements keep the batch's snapshot. */
+  private boolean fixesSnapshot(DatabaseException error) {
+    return hasStartedRound
+        && snapshot.isRepeatable()
+        && ending == Ending.NONE
+        && !transaction.isAutocommit()
+        && !transaction.isInterrupted()
+        && Arrays.stream(ClusterError.values()).noneMatch(error::hasCode);
   }
 
   private void sendRequest(Participant participant, Consumer<Reply> onReply) {
@@ -302,9 +321,16 @@ final class Batch {
     if (awaitsRound) {
       return;
     }
+    if (deferredError != null && transaction.getUnconfirmedParticipants().isEmpty()) {
+      fail(deferredError);
+      return;
+    }
     List<Participant> unconfirmed = transaction.getUnconfirmedParticipants();
     if (unconfirmed.isEmpty()) {
       succeed(false);
+    } else if (attemptCount < MAX_ATTEMPTS && deferredError != null) {
+      // The shard that failed has no pages, even if its reads hold at the cut.
+      sendRepeatableWorks();
     } else if (attemptCount < MAX_ATTEMPTS) {
       send(unconfirmed);
     } else {

@@ -9,6 +9,7 @@ import io.cellgate.core.shard.Locking;
 import io.cellgate.core.shard.ShardProgram;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.ShardView;
+import io.cellgate.sql.SqlError;
 import io.cellgate.sql.program.ProgramDecoder;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -54,7 +55,10 @@ public final class CounterProgram implements ShardProgram {
     SCAN_FIRST_PAGE,
 
     /** Like {@link #PUT_LARGE}, with a fifth of its size. */
-    PUT_MEDIUM;
+    PUT_MEDIUM,
+
+    /** Like {@link #SUM}, with error 1690 in place of its output. */
+    SUM_AND_FAIL;
 
     /** The sums ignore {@code counter}. */
     public ShardRequest createRequest(int shard, int counter) {
@@ -83,6 +87,8 @@ public final class CounterProgram implements ShardProgram {
     int result =
         switch (action) {
           case SUM -> sumCounters(view, null);
+          case SUM_AND_FAIL ->
+              throw SqlError.RESULT_OUT_OF_RANGE.toException("The sum is " + sumCounters(view, null));
           case SUM_FOR_SHARE -> sumCounters(view, Locking.SHARED);
           case SUM_FOR_UPDATE -> sumCounters(view, Locking.EXCLUSIVE);
           case SUM_SEMI_CONSISTENT ->

@@ -44,7 +44,8 @@ final class ScriptedTransaction {
         IntStream.of(shards).mapToObj(shard -> action.createRequest(shard, counter)).toList();
     return this.<List<Page>>startOperation(
         callback -> {
-          transaction.beginStatement(action == Action.SUM ? Footprint.READ : Footprint.LOCK);
+          boolean isPlainRead = action == Action.SUM || action == Action.SUM_AND_FAIL;
+          transaction.beginStatement(isPlainRead ? Footprint.READ : Footprint.LOCK);
           transaction.execute(requests, callback);
         },
         ScriptedTransaction::formatSum);
