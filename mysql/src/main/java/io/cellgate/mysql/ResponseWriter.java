@@ -75,6 +75,11 @@ public final class ResponseWriter {
     connection.finishFailedCommand();
   }
 
+  /** Sends the next result at once, as MySQL does for a statement that cannot have a cursor. */
+  public void declineCursor() {
+    opensCursor = false;
+  }
+
   public void beginResultSet(ResultColumns columns) {
     if (statement != null && statement.updateColumnCount(columns.getCount())) {
       commandFlags |= StatusFlags.METADATA_CHANGED;
@@ -100,6 +105,11 @@ public final class ResponseWriter {
       byte[] converted = characterSet.convertRow(columns, row, offset);
       writeRowPacket(columns, converted, 0, converted.length);
     }
+  }
+
+  /** Like {@link #writeRow} for a short ASCII row without a cursor, even if the budget is full. */
+  public void writeUnbudgetedRow(ResultColumns columns, byte[] row, int offset, int length) {
+    finishRowPacket(packets.beginPacket(), columns, row, offset, length);
   }
 
   /** Writes a short row of a text result with one column, even if the output budget is full. */
@@ -208,6 +218,11 @@ public final class ResponseWriter {
   private void writeRowPacket(ResultColumns columns, byte[] row, int offset, int length) {
     ByteBuf output =
         packets.beginBudgetedPacket(length + MAX_VALUE_GROWTH_BYTES * columns.getCount());
+    finishRowPacket(output, columns, row, offset, length);
+  }
+
+  private void finishRowPacket(
+      ByteBuf output, ResultColumns columns, byte[] row, int offset, int length) {
     if (isBinary) {
       BinaryRowEncoder.writeRow(output, columns, row, offset);
     } else {

@@ -99,13 +99,17 @@ final class Diagnostics {
     if (!isTruncated) {
       return conditions;
     }
+    return Stream.concat(conditions.stream(), Stream.of(createTruncationWarning())).toList();
+  }
+
+  Warning createTruncationWarning() {
     DatabaseException cause =
         ClusterError.OVERLOADED.toException(
             "This list is incomplete: the router had no memory for all %d conditions"
                 .formatted(warningCount));
     // An error is the last condition, so it is among those that were dropped.
     Warning.Level level = errorCount > 0 ? Warning.Level.ERROR : Warning.Level.WARNING;
-    return Stream.concat(conditions.stream(), Stream.of(new Warning(level, cause, 0))).toList();
+    return new Warning(level, cause, 0);
   }
 
   /** Returns {@code @@warning_count}, which includes notes and errors. */

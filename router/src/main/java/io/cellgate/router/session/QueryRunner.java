@@ -69,6 +69,11 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
   private boolean isPaused;
   private @Nullable DatabaseException interruption;
   private boolean isSessionClosed;
+
+  /** What replaces the remaining rows if a memory budget refuses them, else null. */
+  private @Nullable Select lastRowQuery;
+
+  private boolean isRunningLastRowQuery;
   private Cancellable timer = Cancellable.NONE;
 
   QueryRunner(SessionState state, Responder responder) {
@@ -125,6 +130,16 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
     run(StatementTemplate.of(select), values);
   }
 
+  /**
+   * Like {@link #run(Select, Object[])}, but if a memory budget refuses a row, the result ends with
+   * the one short row of {@code lastRow}, outside all budgets.
+   */
+  void runWithoutRefusal(Select select, Select lastRow) {
+    lastRowQuery = lastRow;
+    responses.declineCursor();
+    run(select, NO_PARAMETERS);
+  }
+
   /** Stops the running statement, if any, with {@code error}. */
   void interrupt(DatabaseException error) {
     if (template == null || interruption != null) {
@@ -169,7 +184,11 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
       return; // onSuccess runs the statement again.
     }
     beginResultSet();
-    responses.writeRow(columns, buffer, offset, length);
+    if (isRunningLastRowQuery) {
+      responses.writeUnbudgetedRow(columns, buffer, offset, length);
+    } else {
+      responses.writeRow(columns, buffer, offset, length);
+    }
   }
 
   @Override
@@ -223,6 +242,13 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
   public void onFailure(DatabaseException failure) {
     boolean isFromRouter = execution == null || !execution.hasSentRequests();
     execution = null;
+    // A query of constant rows fails for memory, or by an interruption, which startAttempt reports.
+    if (lastRowQuery != null && !isRunningLastRowQuery) {
+      isRunningLastRowQuery = true;
+      template = StatementTemplate.of(lastRowQuery);
+      startAttempt();
+      return;
+    }
     DatabaseException error = translateFailure(failure);
     boolean isRestartable =
         usesShards && transaction.failStatement(error, hasSentRows, isSessionClosed);
@@ -382,6 +408,8 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
 
   private void clearStatement() {
     template = null;
+    lastRowQuery = null;
+    isRunningLastRowQuery = false;
     awaitedCatalogRead = null;
     plan = null;
     parameters = NO_PARAMETERS;

@@ -235,7 +235,9 @@ final class StatementDispatcher {
           queries.run(StatusQueries.showStatus(show, state), parameters);
       case SessionStatement.ShowWarnings show -> {
         state.diagnostics.keepConditions();
-        queries.run(StatusQueries.showWarnings(show, state.diagnostics), parameters);
+        queries.runWithoutRefusal(
+            StatusQueries.showWarnings(show, state.diagnostics),
+            StatusQueries.showLastWarningRow(show, state.diagnostics));
       }
       case SessionStatement.ShowProcessList(boolean isFull) ->
           runWithConnectionRights(rights -> showProcessList(rights, isFull, parameters));

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the results of the SHOW statements that describe sessions and the router. */
@@ -56,11 +57,23 @@ final class StatusQueries {
       long count = show.errorsOnly() ? diagnostics.getErrorCount() : diagnostics.getWarningCount();
       return selectRows(List.of(createIntegerColumn(name)), List.of(createRow(count)), null);
     }
-    List<List<Literal>> rows =
+    return selectWarnings(
         diagnostics.getConditions().stream()
             .filter(warning -> !show.errorsOnly() || warning.level() == Warning.Level.ERROR)
             .skip(show.offset())
-            .limit(show.limit())
+            .limit(show.limit()));
+  }
+
+  /** Returns the one row that ends {@link #showWarnings} if a memory budget refuses its rows. */
+  static Select showLastWarningRow(SessionStatement.ShowWarnings show, Diagnostics diagnostics) {
+    return show.countOnly()
+        ? showWarnings(show, diagnostics)
+        : selectWarnings(Stream.of(diagnostics.createTruncationWarning()));
+  }
+
+  private static Select selectWarnings(Stream<Warning> warnings) {
+    List<List<Literal>> rows =
+        warnings
             .map(warning ->
                 createRow(
                     warning.level().getLabel(),
