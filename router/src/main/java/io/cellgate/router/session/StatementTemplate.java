@@ -57,7 +57,10 @@ final class StatementTemplate {
   record BoundPlan(CompiledPlan compiled, @Nullable Object[] values) {}
 
   private record CachedSignature(
-      ParameterSignature signature, List<TableGuard> guards, long catalogGeneration, Collation connectionCollation) {}
+      ParameterSignature signature,
+      List<TableGuard> guards,
+      long catalogGeneration,
+      Collation connectionCollation) {}
 
   private final ParsedStatement parsed;
   private final @Nullable String database;
@@ -123,7 +126,8 @@ final class StatementTemplate {
     return new StatementDescription(
         parameterCount == 0
             ? ResultColumns.NONE
-            : WireColumns.describeParameters(getSignature(catalog, parameterCount, state).signature()),
+            : WireColumns.describeParameters(
+                getSignature(catalog, parameterCount, state).signature()),
         columns);
   }
 

@@ -88,7 +88,8 @@ public final class CounterProgram implements ShardProgram {
         switch (action) {
           case SUM -> sumCounters(view, null);
           case SUM_AND_FAIL ->
-              throw SqlError.RESULT_OUT_OF_RANGE.toException("The sum is " + sumCounters(view, null));
+              throw SqlError.RESULT_OUT_OF_RANGE.toException(
+                  "The sum is " + sumCounters(view, null));
           case SUM_FOR_SHARE -> sumCounters(view, Locking.SHARED);
           case SUM_FOR_UPDATE -> sumCounters(view, Locking.EXCLUSIVE);
           case SUM_SEMI_CONSISTENT ->

@@ -25,7 +25,9 @@ public final class ParameterHistory {
   public ParameterSignature.Binding bindValues(
       ParameterSignature derived, List<TableGuard> guards, @Nullable Object[] parameters) {
     // MySQL also starts anew whenever it prepares the statement again.
-    if (replacement != null && (!replacement.hasTableVersions(guards) || replacement.current().roundsExactValue(derived, parameters))) {
+    if (replacement != null
+        && (!replacement.hasTableVersions(guards)
+            || replacement.current().roundsExactValue(derived, parameters))) {
       replacement = null;
     }
     ParameterSignature current =
