@@ -2,7 +2,7 @@
 
 Verdict: open. Test: `OpenDifferenceIT.comparisonWithInvalidDateFailsWithoutRows`
 
-Known issue: 2 to 5 of 100,000 generated statements differ from MySQL, most where MySQL contradicts itself or depends on its plan; in the others a type, a warning, an error for no rows or an edge value differs, usually with a parameter of an unusual type, so add a `CAST` to such parameters. The last bit of `POW`, `EXP` and logarithms can differ too.
+Known issue: about 4 of 100,000 generated statements differ from MySQL, most where MySQL contradicts itself or depends on its plan; in the others a type, a warning, an error for no rows or an edge value differs, usually with a parameter of an unusual type, so add a `CAST` to such parameters. The last bit of `POW`, `EXP` and logarithms can differ too.
 
 Suspected by a model that read the journal, and confirmed.
 
@@ -15,9 +15,10 @@ Suspected by a model that read the journal, and confirmed.
 | 60000-60999 | 5.2 | The fractional digits of a time parameter in `CAST(? AS CHAR)` |
 | 70000-70999 | 4.8, and 4.2 after the fixes | [Eight forms](X-sql-values-of-seeds.md), some from the earlier ranges |
 | 80000-80599 | 2 | None. The release before those fixes also differs in each of the six seeds |
+| 90000-90199 | 7 | None. Each is of a kind below, or of W9 |
 
 The third and fourth ranges ran on one build, and the fifth after their fixes. `ValuesIT` has the fixed cases. Most others are defects of MySQL (`MySqlDefectIT`), above all `IN` with 2^63, or depend
-on its plan. Those of the last four ranges:
+on its plan. For example:
 
 | Seeds | MySQL's other result for an equivalent statement or plan |
 |---|---|

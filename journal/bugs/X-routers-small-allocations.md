@@ -23,3 +23,6 @@ Deriving the limit on connections from the heap would be simpler, but at the wor
 
 A second model checked the tests of unread responses. The existing one fails without the charge (mutant `unread-responses-are-not-charged`), and without the close. None failed without the check that a response
 is still queued, so it added `ClientMemoryTest.smallResponseThatIsSentAtOnceNeedsNoMemory`, which does.
+
+**A test that failed.** `RouterLimitsIT.connectionsBeyondDescriptorLimitAreRefused` opened sockets without a login, which this fix closes for new ones after 1 s. On a busy machine none was refused.
+Its connections now log in, so the refusal does not depend on their rate.

@@ -15,4 +15,4 @@ The run also took two minutes to start: 4,096 `EXPLAIN` statements ran one after
 
 **The test was loosened.** After a failure it no longer required the verdict of `verify`. A second model checked that, and did not accept it: the test then also ignored a false outage, which is this bug,
 and every lost write. It requires the whole verdict again, with the same workload, and counts only acknowledged writes. Without the sweep, 10 of 32 shards had one.
-The verdict passed in four of four runs at load averages of up to about 120 on 32 cores. At about 200, a run without the sweep and one of `SchemaVerificationIT` failed on availability, and a longer series was stopped unfinished. The test therefore runs beside no other.
+The verdict passed in ten of ten runs at load averages of up to about 160 on 32 cores. At about 200, a run without the sweep and one of `SchemaVerificationIT` failed on availability, and a longer series was stopped unfinished. The test therefore runs beside no other.

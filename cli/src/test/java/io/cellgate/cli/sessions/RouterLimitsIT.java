@@ -3,16 +3,14 @@ package io.cellgate.cli.sessions;
 import static io.cellgate.cli.harness.Queries.execute;
 import static io.cellgate.cli.harness.Queries.queryRows;
 import static io.cellgate.cli.harness.Waiting.waitUntil;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cellgate.cli.harness.TestCluster;
 import io.cellgate.cli.local.LocalCluster;
 import io.cellgate.cli.local.ProcessLauncher;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
-import java.net.InetAddress;
-import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -166,16 +164,18 @@ class RouterLimitsIT {
         "the rows of closed connections are released", () -> findErrorCode(connection, query) == 0);
   }
 
+  /** These connections log in, because a socket that does not is closed for a new one after 1 s. */
   @Test
-  void connectionsBeyondDescriptorLimitAreRefused() throws Exception {
-    List<String> greetings = new ArrayList<>();
-    for (int index = 0; index < DESCRIPTOR_LIMIT; index++) {
-      Socket socket = new Socket(InetAddress.getLoopbackAddress(), cluster.getPort("a"));
-      clients.add(socket);
-      socket.setSoTimeout(TIMEOUT_MILLIS);
-      greetings.add(new String(socket.getInputStream().readNBytes(50), UTF_8));
-    }
-    assertThat(greetings).anyMatch(greeting -> greeting.contains("Too many connections"));
+  void connectionsBeyondDescriptorLimitAreRefused() {
+    assertThatThrownBy(
+            () -> {
+              for (int index = 0; index < DESCRIPTOR_LIMIT; index++) {
+                connect();
+              }
+            })
+        .hasMessageContaining("Too many connections")
+        .isInstanceOfSatisfying(
+            SQLException.class, error -> assertThat(error.getErrorCode()).isEqualTo(1040));
   }
 
   private Connection connect() throws SQLException {
