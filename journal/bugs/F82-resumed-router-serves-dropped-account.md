@@ -29,9 +29,14 @@ In the partition, replica reads sent up to 2.6 s after the drop were still answe
 With 1 and with 3 shards, a site was killed, paused or cut off, or a primary's node paused, beside the same traffic from root and from another account. None of that account's 19,000 reads, 940 logins
 and 2,700 writes failed. Its slowest read took 26 to 102 ms in the eight runs, and root's 31 to 84 ms, on a machine with a load average over 200.
 
+Nor did any fail with a `CREATE TABLE` whose router delayed its RESOLVE by 20 s and then lost its site, or with all followers of a site 20 s behind.
+
+**A wrong guess.** The first version failed `PausedRouterAccountIT` in its fourth repetition: the read succeeded. By reading, a router that resumes after 4 s still has its old site cut, which replicas accept,
+so the refresh confirmed the old accounts. Now, for 1 s after a gap of 2 s between reads, only a read of the second kind counts. A waiting request also needs another read if the cut has jumped meanwhile.
+
 **Rejected.** One record for all requests either makes reads wait for elections, or lets a write through for 7 s of a partition.
 A second check before a retry or commit cannot stop a request that is already in the network. MySQL also checks rights only at the start of a statement.
 
-**Cost.** One more point read per second on each router of a cluster with accounts, and a clock read for each of their statements. On a router that has been cut off for 7 s, only root can log in,
+**Cost.** One more point read per second on each router of a cluster with accounts, and a clock read for each of their statements. If a router resumes while no primary answers, their reads wait 1 s. On a router that has been cut off for 7 s, only root can log in,
 open the status page, or see and kill other accounts' connections. By reading: a DDL transaction that stays in doubt for over about 5 s blocks catalog reads, and with them every account but root, until it resolves.
 A connection that logs in during a failover is closed if its password changes before the router has confirmed it. `USE` still relies on the cached accounts, and tells only whether a database exists.

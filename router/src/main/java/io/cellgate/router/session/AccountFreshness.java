@@ -102,6 +102,11 @@ final class AccountFreshness {
                 callback -> callback.onFailure(error));
           }
         };
+    if (staleness == Staleness.REPLICA_READ && !waiters.isEmpty()) {
+      // Just after a pause, the cache accepts only this read.
+      catalogs.refreshFromReplicas(
+          cluster, loop, Staleness.CURRENT.createCutOptions(), Callback.of(onCatalog, _ -> {}));
+    }
     // A local replica answers sooner, but a write must not depend on one.
     boolean readsPrimary = readsPrimaryNext;
     readsPrimaryNext = staleness == Staleness.CURRENT && !readsPrimary;
@@ -126,8 +131,10 @@ final class AccountFreshness {
   }
 
   private void resumeWaiters() {
+    // A waiter will read at the present cut, which may have jumped since its arrival.
+    long cut = cluster.chooseCut(0);
     finishWaiters(
-        waiter -> getAgeNanos(waiter.arrival()) <= MAX_AGE_NANOS,
+        waiter -> getAgeNanos(new ClusterTime(waiter.arrival().proofTime(), cut)) <= MAX_AGE_NANOS,
         callback -> callback.onSuccess(catalogs.getCatalog()));
   }
 

@@ -1,5 +1,6 @@
 package io.cellgate.router.session;
 
+import java.util.List;
 import static io.cellgate.router.session.Sql.assertFails;
 import static io.cellgate.router.session.Sql.assertRolledBack;
 import static io.cellgate.router.session.Sql.execute;
@@ -111,6 +112,30 @@ class AccountFreshnessTest extends SessionFixture {
   }
 
   @Test
+  void jumpOfTheCutDuringTheWaitNeedsAnotherRead() {
+    cluster.delayedCatalogReads.clear();
+    cluster.delaysCatalogReads = true;
+    cluster.cutOffset = PAUSE_NANOS;
+    CompletableFuture<Void> failure =
+        CompletableFuture.runAsync(() -> assertFails(client, TOTAL, 9001), Thread.ofPlatform()::start);
+    TestServer.waitUntil(() -> cluster.delayedCatalogReads.size() >= 2);
+    List<Runnable> earlierReads = List.copyOf(cluster.delayedCatalogReads);
+
+    cluster.cutOffset = 2 * PAUSE_NANOS;
+    earlierReads.forEach(Runnable::run);
+    failure.join();
+  }
+
+  @Test
+  void siteCutIsNotTrustedJustAfterPause() throws SQLException {
+    cluster.lacksPrimaries = true;
+    long startNanoTime = System.nanoTime();
+    cluster.missedNanos.addAndGet(PAUSE_NANOS);
+    execute(client, TOTAL);
+    assertThat(System.nanoTime() - startNanoTime).isGreaterThanOrEqualTo(SECONDS.toNanos(1));
+  }
+
+  @Test
   void readThatStartedBeforePauseProvesNothing() {
     cluster.missedNanos.addAndGet(PAUSE_NANOS);
     cluster.delayedCatalogReads.forEach(Runnable::run);
@@ -131,6 +156,18 @@ class AccountFreshnessTest extends SessionFixture {
       assertThat(queryRow(reader, TOTAL)).isEqualTo("60");
       assertThat(queryRow(client, TOTAL)).isEqualTo("60");
     }
+  }
+
+  /** No catalog read is answered after the first, so a read that waited for one would fail. */
+  @Test
+  void replicaReadDoesNotWaitWhileOnlyPrimariesAreLate() throws SQLException {
+    cluster.lacksPrimaries = true;
+    cluster.cutOffset = PAUSE_NANOS;
+    execute(client, TOTAL);
+    cluster.delaysCatalogReads = true;
+    // Keeps a slow machine from ageing that read.
+    cluster.missedNanos.addAndGet(-SECONDS.toNanos(60));
+    assertThat(queryRow(server.connectAs("reader", "secret"), TOTAL)).isEqualTo("60");
   }
 
   @Test

@@ -51,12 +51,22 @@ public final class CatalogCache {
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
   private static final int MAX_REPLICA_ATTEMPTS = 3;
 
+  /** A longer time between successful reads suggests that the router was paused. */
+  private static final long MAX_READ_GAP_NANOS = SECONDS.toNanos(2);
+
+  /** How long a resumed router may still use its site cut from before the pause. */
+  private static final long CUT_UPDATE_NANOS = SECONDS.toNanos(1);
+
+
   private static final CutOptions SITE_CUT = new CutOptions(0, Cluster.MAX_STALENESS_NANOS);
 
   private final AtomicReference<Catalog> catalog = new AtomicReference<>(Catalog.createInitial());
   private final CatalogDownloads downloads = new CatalogDownloads(this::getCatalog);
   private final AtomicInteger dataLossCount = new AtomicInteger();
   private final Map<Staleness, ClusterTime> lastReadStarts = new ConcurrentHashMap<>();
+
+  /** The start of the first successful read after a gap, until a read is recorded again. */
+  private @Nullable ClusterTime gapEnd;
 
   /** Notes that a forced recovery may have discarded committed writes. */
   public void recordDataLoss() {
@@ -236,13 +246,29 @@ public final class CatalogCache {
                 Sessions.closeBefore(session, callback)));
   }
 
-  private void recordRead(ClusterTime start, long maxStalenessNanos) {
+  private synchronized void recordRead(ClusterTime start, long maxStalenessNanos) {
+    if (maxStalenessNanos > Staleness.CURRENT.maxNanos && mayUseOutdatedCut(start)) {
+      return;
+    }
+    gapEnd = null;
     for (Staleness staleness : Staleness.values()) {
       if (maxStalenessNanos <= staleness.maxNanos) {
         lastReadStarts.merge(
-            staleness, start, (last, next) -> next.getNanosSince(last) > 0 ? next : last);
+            staleness, start, (last, next) -> next.proofTime() - last.proofTime() > 0 ? next : last);
       }
     }
+  }
+
+  /** Replicas accept a cut for 5 s, so after a shorter pause they would confirm old accounts. */
+  private boolean mayUseOutdatedCut(ClusterTime start) {
+    ClusterTime last = lastReadStarts.get(Staleness.REPLICA_READ);
+    if (last == null || start.proofTime() - last.proofTime() <= MAX_READ_GAP_NANOS) {
+      return false;
+    }
+    if (gapEnd == null || start.proofTime() - gapEnd.proofTime() > MAX_READ_GAP_NANOS) {
+      gapEnd = start;
+    }
+    return start.proofTime() - gapEnd.proofTime() < CUT_UPDATE_NANOS;
   }
 
   private void downloadCatalog(ShardSession session, int shard, Callback<Catalog> callback) {

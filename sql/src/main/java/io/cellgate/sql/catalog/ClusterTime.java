@@ -14,11 +14,8 @@ public record ClusterTime(long proofTime, long cut) {
     return new ClusterTime(loop.nanoTime() + cluster.getMissedNanos(), cluster.chooseCut(0));
   }
 
-  /**
-   * Returns how far the time or the cut has advanced since {@code other}, or 0 if that is later.
-   */
+  /** Returns the larger advance of the time and the cut since {@code other}. It can be negative. */
   public long getNanosSince(ClusterTime other) {
-    long elapsedNanos = proofTime - other.proofTime;
-    return elapsedNanos <= 0 ? 0 : Math.max(elapsedNanos, cut - other.cut);
+    return Math.max(proofTime - other.proofTime, cut - other.cut);
   }
 }
