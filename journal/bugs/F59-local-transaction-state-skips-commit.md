@@ -18,4 +18,5 @@ With this option, `ConnectionImpl.commit` returns at once unless the copy has `S
 | Set the flag in the EOF packet after the columns | By the driver's source, `TextResultsetReader` skips that packet |
 | End the rows with the flag, and send the error as a second result | By the source, the flags are cleared again before it. Other drivers would take the truncated rows for complete |
 | Keep the transaction open | The driver would still send no `COMMIT` |
+| Store the whole result first, as for a cursor, so that no error follows rows | Not built. By the bytecode it would work, since `sendCommand` restores the flags after an error. But the router cannot detect the option, so every Connector/J read in a read-write transaction would stop streaming, and could get 1114 |
 | Refuse the option at login | The driver does not send it |

@@ -26,13 +26,14 @@ On real processes with 3 shards, requests were sent 1 to 7.5 s after a drop or a
 
 In the partition, replica reads sent up to 2.6 s after the drop were still answered. No router can know of the drop there, and refusing them would refuse reads in every failover.
 
-With 1 and with 3 shards, a site was killed, paused or cut off, or a primary's node paused, beside the same traffic from root and from another account. None of that account's 19,000 reads, 940 logins
-and 2,700 writes failed. Its slowest read took 26 to 102 ms in the eight runs, and root's 31 to 84 ms, on a machine with a load average over 200.
+With 1 and with 3 shards, a site was killed, paused or cut off, or a primary's node paused, beside the same traffic from root and from another account. None of that account's 19,638 reads, 1,021 logins
+and 2,792 writes failed. Its slowest read took 30 to 68 ms in the eight runs, and root's 24 to 102 ms, on a machine with a load average over 100.
 
 Nor did any fail with a `CREATE TABLE` whose router delayed its RESOLVE by 20 s and then lost its site, or with all followers of a site 20 s behind.
 
-**A wrong guess.** The first version failed `PausedRouterAccountIT` in its fourth repetition: the read succeeded. By reading, a router that resumes after 4 s still has its old site cut, which replicas accept,
+**A wrong guess.** The first version failed `PausedRouterAccountIT` in its fourth repetition: the read succeeded. A router that resumes after 4 s still has its old site cut, which replicas accept,
 so the refresh confirmed the old accounts. Now, for 1 s after a gap of 2 s between reads, only a read of the second kind counts. A waiting request also needs another read if the cut has jumped meanwhile.
+After pauses of 3.5 s, 63 of 80 reads of a dropped account ran with the first version, and none with this one.
 
 **Rejected.** One record for all requests either makes reads wait for elections, or lets a write through for 7 s of a partition.
 A second check before a retry or commit cannot stop a request that is already in the network. MySQL also checks rights only at the start of a statement.

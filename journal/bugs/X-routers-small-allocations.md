@@ -17,7 +17,7 @@ Found by a model, by reading, and then tried on a real router with a heap of 160
 [The list of allocations](../router-allocations.md) has the new budgets, and what still has none. Bytes that have been read or written cannot be refused singly, so their connection is closed.
 A statement may have committed when its warnings find no memory, so only their list is [truncated](X-session-show-warnings-looks-like-rollback.md).
 
-Deriving the limit on connections from the heap would be simpler, but at the worst case of about 256 KiB each, the promised 20,000 would need 5 GiB.
+Deriving the limit on connections from the heap would be simpler, but at the worst case of about 256 KiB each, the promised 20,000 would need 5 GiB. It was [derived later](X-routers-uncharged-allocations.md), from the 40 KiB that no budget covers.
 
 **Cost.** A pipelining client takes a lock of the process for each read. One account can still take all connections, and all files of cursors. Sockets that arrive faster than the limit on connections each second still cause 1040.
 

@@ -1,6 +1,5 @@
 package io.cellgate.router.session;
 
-import java.util.List;
 import static io.cellgate.router.session.Sql.assertFails;
 import static io.cellgate.router.session.Sql.assertRolledBack;
 import static io.cellgate.router.session.Sql.execute;
@@ -14,6 +13,7 @@ import io.cellgate.core.error.ClusterError;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -117,7 +117,8 @@ class AccountFreshnessTest extends SessionFixture {
     cluster.delaysCatalogReads = true;
     cluster.cutOffset = PAUSE_NANOS;
     CompletableFuture<Void> failure =
-        CompletableFuture.runAsync(() -> assertFails(client, TOTAL, 9001), Thread.ofPlatform()::start);
+        CompletableFuture.runAsync(
+            () -> assertFails(client, TOTAL, 9001), Thread.ofPlatform()::start);
     TestServer.waitUntil(() -> cluster.delayedCatalogReads.size() >= 2);
     List<Runnable> earlierReads = List.copyOf(cluster.delayedCatalogReads);
 

@@ -57,7 +57,6 @@ public final class CatalogCache {
   /** How long a resumed router may still use its site cut from before the pause. */
   private static final long CUT_UPDATE_NANOS = SECONDS.toNanos(1);
 
-
   private static final CutOptions SITE_CUT = new CutOptions(0, Cluster.MAX_STALENESS_NANOS);
 
   private final AtomicReference<Catalog> catalog = new AtomicReference<>(Catalog.createInitial());
@@ -254,7 +253,9 @@ public final class CatalogCache {
     for (Staleness staleness : Staleness.values()) {
       if (maxStalenessNanos <= staleness.maxNanos) {
         lastReadStarts.merge(
-            staleness, start, (last, next) -> next.proofTime() - last.proofTime() > 0 ? next : last);
+            staleness,
+            start,
+            (last, next) -> next.proofTime() - last.proofTime() > 0 ? next : last);
       }
     }
   }
