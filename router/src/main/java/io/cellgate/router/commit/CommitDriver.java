@@ -106,6 +106,10 @@ final class CommitDriver {
             keyHashesByShard.put(shard, outcome.keyHashes());
           } else if (reply instanceof Reply.Failed(DatabaseException error)) {
             rejection = error;
+            if (request instanceof Request.Commit commit) {
+              // A node that lacks memory refuses a request undecoded, and keeps the transaction.
+              link.send(new Request.Rollback(commit.owner()));
+            }
           }
           Outcome decision = votes.getDecision();
           if (decision != null) {
