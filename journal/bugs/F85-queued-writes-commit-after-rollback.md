@@ -26,6 +26,7 @@ N14 assumed that a retry loop without `ROLLBACK` would never succeed under this 
 Sparing deadlocks, after which MySQL has the same defect, was rejected: shards deadlock where InnoDB does not.
 
 Two tests required the unsafe behaviour, and now require the refusal: `autocommitWriteSucceedsAfterPing`, which became `pingKeepsRefusal`, and `refusalOutsideQueryRollsBack`.
+A second model read both: each keeps its check of the stored total, and adds a refusal.
 
 ## Cost
 

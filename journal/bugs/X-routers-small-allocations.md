@@ -25,4 +25,4 @@ A second model checked the tests of unread responses. The existing one fails wit
 is still queued, so it added `ClientMemoryTest.smallResponseThatIsSentAtOnceNeedsNoMemory`, which does.
 
 **A test that failed.** `RouterLimitsIT.connectionsBeyondDescriptorLimitAreRefused` opened sockets without a login, which this fix closes for new ones after 1 s. On a busy machine none was refused.
-Its connections now log in, so the refusal does not depend on their rate.
+Its connections now log in, so the refusal does not depend on their rate. A second model read the change: the limit is the same, and the test now also requires code 1040.
