@@ -197,7 +197,7 @@ class HistoryConflictIT {
     return replicas.stream().map(ReplicaSpec::nodeId).toArray(String[]::new);
   }
 
-  private static void replaceTree(Path source, Path target) throws IOException {
+  static void replaceTree(Path source, Path target) throws IOException {
     DurableFiles.deleteTree(target);
     try (Stream<Path> paths = Files.walk(source)) {
       for (Path path : paths.toList()) {

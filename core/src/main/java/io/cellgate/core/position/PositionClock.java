@@ -33,6 +33,11 @@ public final class PositionClock {
     return offset.get() + nanoTime.getAsLong();
   }
 
+  /** Returns the position less the time since this clock was created. It never decreases. */
+  public long getStartPosition() {
+    return initialPosition + offset.get() - initialOffset;
+  }
+
   /** Returns how far the position has advanced since the cluster was created. */
   public long getClusterAgeNanos() {
     return getPosition() - initialPosition;

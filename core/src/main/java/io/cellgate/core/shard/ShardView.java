@@ -45,6 +45,19 @@ public interface ShardView extends KeyValueReader {
     return 0;
   }
 
+  /** Returns the present position of the primary's clock. */
+  default long getClockPosition() {
+    return 0;
+  }
+
+  /**
+   * Returns the position at which the primary's process started. A restore from a backup may have
+   * undone any write before it.
+   */
+  default long getProcessStartPosition() {
+    return 0;
+  }
+
   /** Returns the reader for locking SELECTs, UPDATE and DELETE. */
   default LockingReader getLockingReader() {
     throw ClusterError.READ_ONLY_TRANSACTION.toException(

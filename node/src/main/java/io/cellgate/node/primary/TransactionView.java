@@ -165,6 +165,16 @@ final class TransactionView implements ShardView {
   }
 
   @Override
+  public long getClockPosition() {
+    return context.clock().getPosition();
+  }
+
+  @Override
+  public long getProcessStartPosition() {
+    return context.clock().getStartPosition();
+  }
+
+  @Override
   public long getRecoveryEpoch() {
     return RecoveryEpoch.fromTerm(context.state().getApplied().term());
   }

@@ -4,6 +4,8 @@ import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.ShardView;
+import io.cellgate.core.error.DatabaseException;
+import io.cellgate.sql.SqlError;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,8 +18,10 @@ import org.jspecify.annotations.Nullable;
  * @param highestReserved the counter
  * @param fence the highest fence of any shard, since the counter's shard gets each of them
  * @param resetVersion the table version of the last reset, which voids all earlier ranges
+ * @param readPosition the primary's clock when it read this state
+ * @param processStartPosition see {@link ShardView#getProcessStartPosition}
  */
-public record IdCounter(Status status, long highestReserved, long fence, long resetVersion) {
+public record IdCounter(Status status, long highestReserved, long fence, long resetVersion, long readPosition, long processStartPosition) {
   /** Whether the counter is above the values of all rows. */
   enum Status {
     VALID,
@@ -29,6 +33,12 @@ public record IdCounter(Status status, long highestReserved, long fence, long re
 
   /** The value of {@link #createReserveRequest}'s {@code scannedMaximum} before a scan. */
   static final long NOT_SCANNED = -1;
+
+  /** The check position of a statement that relies on no range. */
+  public static final long NO_RANGE_USED = Long.MAX_VALUE;
+
+  private static final String UNCHECKED_RANGE_MESSAGE =
+      "A primary has restarted since the AUTO_INCREMENT counter was read; retry the statement";
 
   /**
    * The last reset. A table of the first release has none stored, and an UPDATE may have passed its
@@ -64,6 +74,21 @@ public record IdCounter(Status status, long highestReserved, long fence, long re
   /** Returns the value that every generated one must exceed on this shard. */
   public static long readFence(ShardView view, long tableId) {
     return CatalogKeys.decodeNumber(view.getLatest(CatalogKeys.getFenceKey(tableId)));
+  }
+
+  /**
+   * Refuses values of a range that was last compared with the counter at {@code checkPosition}, if
+   * a restore from a backup may have undone its reservation since.
+   */
+  public static void requireCheckedRange(ShardView view, long checkPosition) {
+    if (checkPosition < view.getProcessStartPosition()) {
+      throw SqlError.GENERATED_ID_TAKEN.toException(UNCHECKED_RANGE_MESSAGE);
+    }
+  }
+
+  /** Returns whether {@link #requireCheckedRange} threw {@code refusal}. */
+  public static boolean isUncheckedRangeError(DatabaseException refusal) {
+    return UNCHECKED_RANGE_MESSAGE.equals(refusal.getMessage());
   }
 
   /** Returns {@code id} plus 1, unless that overflows. */
@@ -153,7 +178,7 @@ public record IdCounter(Status status, long highestReserved, long fence, long re
     if (status == Status.VALID && reservation.computeEnd(counter) != stored) {
       view.put(counterKey, CatalogKeys.encodeNumber(reservation.computeEnd(counter)));
     }
-    new IdCounter(status, counter, readFence(view, tableId), reset.tableVersion).writeTo(output);
+    new IdCounter(status, counter, readFence(view, tableId), reset.tableVersion, view.getClockPosition(), view.getProcessStartPosition()).writeTo(output);
     return null;
   }
 
@@ -189,7 +214,7 @@ public record IdCounter(Status status, long highestReserved, long fence, long re
             reset.needsScan ? Status.NEEDS_SCAN : Status.VALID,
             CatalogKeys.decodeNumber(view.get(CatalogKeys.getCounterKey(tableId))),
             readFence(view, tableId),
-            reset.tableVersion)
+            reset.tableVersion, view.getClockPosition(), view.getProcessStartPosition())
         .writeTo(output);
     return null;
   }
@@ -197,11 +222,12 @@ public record IdCounter(Status status, long highestReserved, long fence, long re
   static IdCounter decode(byte[] output) {
     ByteReader reader = new ByteReader(output);
     return new IdCounter(
-        reader.readEnum(Status.values()), reader.readLong(), reader.readLong(), reader.readLong());
+        reader.readEnum(Status.values()), reader.readLong(), reader.readLong(), reader.readLong(), reader.readLong(), reader.readLong());
   }
 
   private void writeTo(ByteWriter writer) {
     writer.writeEnum(status).writeLong(highestReserved).writeLong(fence).writeLong(resetVersion);
+    writer.writeLong(readPosition).writeLong(processStartPosition);
   }
 
   private static ByteWriter startArguments(CatalogTable table) {

@@ -31,6 +31,9 @@ final class IdSequence {
   /** The table version at which the counter was last read, or -1 if it must be read again. */
   private long checkedVersion = -1;
 
+  /** The position at which the counter was last read. */
+  private long checkPosition;
+
   /** Counts invalidations, so that a read in flight does not hide a later one. */
   private long invalidationCount;
 
@@ -45,7 +48,7 @@ final class IdSequence {
    * @param user identifies the statement
    */
   record Request(
-      Object user,
+      StatementIds user,
       Cluster cluster,
       EventLoop loop,
       CatalogTable table,
@@ -75,8 +78,11 @@ final class IdSequence {
   /** Claims the request's explicit values and returns true, if that needs no transaction. */
   synchronized boolean tryClaim(Request request) {
     long highestId = request.getHighestExplicitId();
-    if (checkedVersion < request.table().version()
-        || !range.isBelowCounter(highestId)
+    if (checkedVersion < request.table().version()) {
+      return false;
+    }
+    request.user().recordCheckPosition(checkPosition);
+    if (!range.isBelowCounter(highestId)
         || !findUnfencedIds(request).isEmpty()) {
       return false;
     }
@@ -93,6 +99,13 @@ final class IdSequence {
     checkedVersion = -1;
     invalidationCount++;
     refusedId = Math.max(refusedId, id);
+  }
+
+  /** Makes the next request read the counter, unless it was read after {@code position}. */
+  synchronized void invalidateCheck(long position) {
+    if (checkPosition <= position && checkedVersion >= 0) {
+      invalidate(0);
+    }
   }
 
   synchronized long getHighestUsed(IdCounter counter) {
@@ -113,6 +126,7 @@ final class IdSequence {
               .onFailure(StatementIds.createExhaustedError(request.table().definition()));
     }
     if (count > 0 && isChecked && range.hasValues(count, request.getMaxValue())) {
+      request.user().recordCheckPosition(checkPosition);
       long firstId = range.takeValues(request.user(), count);
       return () -> request.callback().onSuccess(firstId);
     }
@@ -157,7 +171,9 @@ final class IdSequence {
       IdCounter.Reservation reservation,
       IdCounter counter,
       long seenInvalidationCount) {
-    if (counter.resetVersion() != range.resetVersion) {
+    boolean mayBeRestored = checkPosition < counter.processStartPosition();
+    checkPosition = counter.readPosition();
+    if (counter.resetVersion() != range.resetVersion || mayBeRestored) {
       range = new IdRange(counter.resetVersion(), request.cluster().getShardCount());
       refusedId = 0;
     }

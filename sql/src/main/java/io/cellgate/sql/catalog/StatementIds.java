@@ -14,6 +14,7 @@ public final class StatementIds {
   private final EventLoop loop;
   private final CatalogTable table;
   private final IdSequence sequence;
+  private long checkPosition = IdCounter.NO_RANGE_USED;
 
   StatementIds(Cluster cluster, EventLoop loop, CatalogTable table, IdSequence sequence) {
     this.cluster = cluster;
@@ -40,6 +41,15 @@ public final class StatementIds {
     sequence.serve(createRequest(0, ids, callback));
   }
 
+  /** Like {@link #claim}, for values that the shards have already written. */
+  public void claimWrittenIds(List<Long> ids, Callback<Long> callback) {
+    if (checkPosition == IdCounter.NO_RANGE_USED) {
+      // No shard has compared the range's age with its own start.
+      sequence.invalidateCheck(checkPosition);
+    }
+    claim(ids, callback);
+  }
+
   /** Like {@link #claim}, but does nothing and returns false if that needs a round trip. */
   public boolean tryClaim(List<Long> ids) {
     return sequence.tryClaim(createRequest(0, ids, Callback.of(_ -> {}, _ -> {})));
@@ -54,6 +64,21 @@ public final class StatementIds {
   public void reportRefusal(long firstId) {
     release(0);
     sequence.invalidate(firstId);
+  }
+
+  /** Notes that {@link IdCounter#requireCheckedRange} refused the statement. */
+  public void reportUncheckedRange() {
+    release(0);
+    sequence.invalidateCheck(checkPosition);
+  }
+
+  /** Returns the position of the oldest read of the counter on which the statement relies. */
+  public long getCheckPosition() {
+    return checkPosition;
+  }
+
+  void recordCheckPosition(long position) {
+    checkPosition = Math.min(checkPosition, position);
   }
 
   private IdSequence.Request createRequest(int count, List<Long> ids, Callback<Long> callback) {

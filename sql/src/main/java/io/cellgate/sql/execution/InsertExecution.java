@@ -6,6 +6,7 @@ import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.sql.SqlError;
+import io.cellgate.sql.catalog.IdCounter;
 import io.cellgate.sql.Warnings;
 import io.cellgate.sql.catalog.RowIdColumn;
 import io.cellgate.sql.plan.EncodedProgram;
@@ -120,7 +121,9 @@ final class InsertExecution extends WriteExecution {
 
   @Override
   void handleFailure(DatabaseException error) {
-    if (ids != null && error.hasCode(SqlError.GENERATED_ID_TAKEN)) {
+    if (IdCounter.isUncheckedRangeError(error)) {
+      getStatementIds().reportUncheckedRange();
+    } else if (ids != null && error.hasCode(SqlError.GENERATED_ID_TAKEN)) {
       ids.reportRefusal();
     } else if (ids != null && insert.rows().size() == 1 && InsertResult.isRowError(error)) {
       ids.releaseUnusedIds(new InsertOutcome(1, new InsertResult.Failure(1, error)));
@@ -157,6 +160,7 @@ final class InsertExecution extends WriteExecution {
     int maxRowCount = getRowsPerPage(encoded, table);
     int maxByteCount = getPageLimits(encoded).byteCount();
     boolean reportsFailure = insert.rows().size() > 1;
+    long checkPosition = ids == null ? IdCounter.NO_RANGE_USED : getStatementIds().getCheckPosition();
     int start = 0;
     long byteCount = 0;
     for (int end = 1; end <= shardRows.size(); end++) {
@@ -166,7 +170,7 @@ final class InsertExecution extends WriteExecution {
             shard,
             encoded,
             InsertProgram.encodeArguments(
-                shardRows.subList(start, end), parameters, reportsFailure));
+                shardRows.subList(start, end), parameters, reportsFailure, checkPosition));
         start = end;
         byteCount = 0;
       }

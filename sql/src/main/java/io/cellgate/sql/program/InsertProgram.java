@@ -6,6 +6,7 @@ import io.cellgate.core.shard.ShardProgram;
 import io.cellgate.core.shard.ShardView;
 import io.cellgate.sql.ast.Statement.Insert.Mode;
 import io.cellgate.sql.type.Values;
+import io.cellgate.sql.catalog.IdCounter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -51,10 +52,14 @@ public record InsertProgram(GuardedTable table, Mode mode, @Nullable RowUpdate u
     return mode == Mode.INSERT && update == null;
   }
 
-  /** If {@code reportsFailure}, a row's error is part of the output and is not thrown. */
+  /**
+   * If {@code reportsFailure}, a row's error is part of the output and is not thrown.
+   *
+   * @param idCheckPosition see {@link IdCounter#requireCheckedRange}
+   */
   public static byte[] encodeArguments(
-      List<NewRow> rows, @Nullable Object[] parameters, boolean reportsFailure) {
-    ByteWriter writer = new ByteWriter().writeBoolean(reportsFailure);
+      List<NewRow> rows, @Nullable Object[] parameters, boolean reportsFailure, long idCheckPosition) {
+    ByteWriter writer = new ByteWriter().writeBoolean(reportsFailure).writeLong(idCheckPosition);
     Values.writeAll(writer, parameters);
     rows.forEach(
         row -> writer.writeVarInt(row.number).writeBytes(row.rowBytes).writeEnum(row.idSource));
@@ -67,6 +72,7 @@ public record InsertProgram(GuardedTable table, Mode mode, @Nullable RowUpdate u
     table.guard().require(view);
     ByteReader reader = new ByteReader(arguments);
     boolean reportsFailure = reader.readBoolean();
+    IdCounter.requireCheckedRange(view, reader.readLong());
     InsertPage page = new InsertPage(this, view, Values.readAll(reader), reportsFailure);
     IdSource[] idSources = IdSource.values();
     boolean proceeds = true;
