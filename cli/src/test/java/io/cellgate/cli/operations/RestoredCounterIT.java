@@ -2,10 +2,10 @@ package io.cellgate.cli.operations;
 
 import static io.cellgate.cli.harness.Queries.execute;
 import static io.cellgate.cli.harness.Queries.queryRows;
-import io.cellgate.core.topology.ReplicaSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.cli.harness.TestCluster;
+import io.cellgate.core.topology.ReplicaSpec;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -39,7 +39,9 @@ class RestoredCounterIT {
       for (String table : FIRST_WRITES.keySet()) {
         execute(
             first,
-            "CREATE TABLE " + table + " (buyer INT PRIMARY KEY, id BIGINT AUTO_INCREMENT, KEY (id))",
+            "CREATE TABLE "
+                + table
+                + " (buyer INT PRIMARY KEY, id BIGINT AUTO_INCREMENT, KEY (id))",
             "INSERT INTO " + table + " (buyer) VALUES (1)");
       }
       cluster.kill(nodeIds);

@@ -2,9 +2,9 @@ package io.cellgate.sql.catalog;
 
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.ShardView;
-import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.SqlError;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +21,13 @@ import org.jspecify.annotations.Nullable;
  * @param readPosition the primary's clock when it read this state
  * @param processStartPosition see {@link ShardView#getProcessStartPosition}
  */
-public record IdCounter(Status status, long highestReserved, long fence, long resetVersion, long readPosition, long processStartPosition) {
+public record IdCounter(
+    Status status,
+    long highestReserved,
+    long fence,
+    long resetVersion,
+    long readPosition,
+    long processStartPosition) {
   /** Whether the counter is above the values of all rows. */
   enum Status {
     VALID,
@@ -178,7 +184,14 @@ public record IdCounter(Status status, long highestReserved, long fence, long re
     if (status == Status.VALID && reservation.computeEnd(counter) != stored) {
       view.put(counterKey, CatalogKeys.encodeNumber(reservation.computeEnd(counter)));
     }
-    new IdCounter(status, counter, readFence(view, tableId), reset.tableVersion, view.getClockPosition(), view.getProcessStartPosition()).writeTo(output);
+    new IdCounter(
+            status,
+            counter,
+            readFence(view, tableId),
+            reset.tableVersion,
+            view.getClockPosition(),
+            view.getProcessStartPosition())
+        .writeTo(output);
     return null;
   }
 
@@ -214,7 +227,9 @@ public record IdCounter(Status status, long highestReserved, long fence, long re
             reset.needsScan ? Status.NEEDS_SCAN : Status.VALID,
             CatalogKeys.decodeNumber(view.get(CatalogKeys.getCounterKey(tableId))),
             readFence(view, tableId),
-            reset.tableVersion, view.getClockPosition(), view.getProcessStartPosition())
+            reset.tableVersion,
+            view.getClockPosition(),
+            view.getProcessStartPosition())
         .writeTo(output);
     return null;
   }
@@ -222,7 +237,12 @@ public record IdCounter(Status status, long highestReserved, long fence, long re
   static IdCounter decode(byte[] output) {
     ByteReader reader = new ByteReader(output);
     return new IdCounter(
-        reader.readEnum(Status.values()), reader.readLong(), reader.readLong(), reader.readLong(), reader.readLong(), reader.readLong());
+        reader.readEnum(Status.values()),
+        reader.readLong(),
+        reader.readLong(),
+        reader.readLong(),
+        reader.readLong(),
+        reader.readLong());
   }
 
   private void writeTo(ByteWriter writer) {

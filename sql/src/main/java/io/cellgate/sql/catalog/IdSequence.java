@@ -82,8 +82,7 @@ final class IdSequence {
       return false;
     }
     request.user().recordCheckPosition(checkPosition);
-    if (!range.isBelowCounter(highestId)
-        || !findUnfencedIds(request).isEmpty()) {
+    if (!range.isBelowCounter(highestId) || !findUnfencedIds(request).isEmpty()) {
       return false;
     }
     range.claimValues(request.user(), highestId, request.explicitIds().size());

@@ -6,8 +6,8 @@ import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.sql.SqlError;
-import io.cellgate.sql.catalog.IdCounter;
 import io.cellgate.sql.Warnings;
+import io.cellgate.sql.catalog.IdCounter;
 import io.cellgate.sql.catalog.RowIdColumn;
 import io.cellgate.sql.plan.EncodedProgram;
 import io.cellgate.sql.plan.Operation;
@@ -160,7 +160,8 @@ final class InsertExecution extends WriteExecution {
     int maxRowCount = getRowsPerPage(encoded, table);
     int maxByteCount = getPageLimits(encoded).byteCount();
     boolean reportsFailure = insert.rows().size() > 1;
-    long checkPosition = ids == null ? IdCounter.NO_RANGE_USED : getStatementIds().getCheckPosition();
+    long checkPosition =
+        ids == null ? IdCounter.NO_RANGE_USED : getStatementIds().getCheckPosition();
     int start = 0;
     long byteCount = 0;
     for (int end = 1; end <= shardRows.size(); end++) {

@@ -125,7 +125,8 @@ abstract class WriteExecution extends StepwiseExecution {
     } else if (rowError == null && !requestsByShard.isEmpty()) {
       sendNextRequests();
     } else if (!unclaimedIds.isEmpty()) {
-      getStatementIds().claimWrittenIds(List.copyOf(unclaimedIds), awaitIds(_ -> unclaimedIds.clear()));
+      getStatementIds()
+          .claimWrittenIds(List.copyOf(unclaimedIds), awaitIds(_ -> unclaimedIds.clear()));
     } else if (rowError != null) {
       throw rowError;
     } else if (rollBackForRepetition()) {

@@ -5,8 +5,8 @@ import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.ShardProgram;
 import io.cellgate.core.shard.ShardView;
 import io.cellgate.sql.ast.Statement.Insert.Mode;
-import io.cellgate.sql.type.Values;
 import io.cellgate.sql.catalog.IdCounter;
+import io.cellgate.sql.type.Values;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +58,10 @@ public record InsertProgram(GuardedTable table, Mode mode, @Nullable RowUpdate u
    * @param idCheckPosition see {@link IdCounter#requireCheckedRange}
    */
   public static byte[] encodeArguments(
-      List<NewRow> rows, @Nullable Object[] parameters, boolean reportsFailure, long idCheckPosition) {
+      List<NewRow> rows,
+      @Nullable Object[] parameters,
+      boolean reportsFailure,
+      long idCheckPosition) {
     ByteWriter writer = new ByteWriter().writeBoolean(reportsFailure).writeLong(idCheckPosition);
     Values.writeAll(writer, parameters);
     rows.forEach(
