@@ -29,7 +29,7 @@ final class CertificatesCommand extends ClusterSubcommand {
         new CertificateIssuer(config).issueCertificates(Duration.ofDays(dayCount), renew);
     output.println(
         names.isEmpty()
-            ? "Every host already has an unexpired certificate of this authority."
+            ? "Every host already has an unexpired certificate of this authority, and its key."
             : "Issued certificates for " + String.join(", ", names) + ".");
     output.println(
         "Each host needs ca.crt, cluster.secret, root.hash, HOST.crt and HOST.key from "

@@ -1,5 +1,6 @@
 package io.cellgate.server.config;
 
+import javax.net.ssl.SSLException;
 import io.cellgate.server.CommandException;
 import io.cellgate.transport.netty.Credentials;
 import io.cellgate.transport.netty.PeerTls;
@@ -66,7 +67,7 @@ public final class CertificateIssuer {
   }
 
   /**
-   * Issues a certificate for the operator and each host that has no valid one, creating the
+   * Issues a certificate for the operator and each host that lacks a valid one or its key, creating the
    * authority at first use, and returns their names.
    *
    * @param renew whether to replace existing host and operator certificates too
@@ -81,7 +82,7 @@ public final class CertificateIssuer {
                   Stream.of(Credentials.OPERATOR_ID),
                   config.getProcesses().stream().map(ProcessConfig::host))
               .distinct()
-              .filter(name -> renew || !hasValidCertificate(name))
+              .filter(name -> renew || !hasValidCertificate(name) || !hasValidKey(name))
               .toList();
       for (String name : names) {
         issueCertificate(name, validity);
@@ -109,6 +110,20 @@ public final class CertificateIssuer {
       return false;
     } catch (IOException e) {
       throw new CommandException("cannot read the certificate of " + name + ": " + e, e);
+    }
+  }
+
+  /** Applies the checks of a starting process. */
+  private boolean hasValidKey(String name) {
+    Path keyFile = secrets.getKeyFile(name);
+    if (Files.exists(keyFile) && !Files.isReadable(keyFile)) {
+      throw new CommandException("cannot read " + keyFile);
+    }
+    try {
+      var _ = new TlsIdentity(secrets.getCertificateFile(name), keyFile).createServerBuilder();
+      return true;
+    } catch (SSLException | IllegalArgumentException _) {
+      return false;
     }
   }
 

@@ -63,6 +63,17 @@ class CertificateIssuerTest {
   }
 
   @Test
+  void replacesACertificateWhoseKeyIsMissingEmptyOrMismatched() throws IOException {
+    Files.delete(secrets.getKeyFile(NAME));
+    assertThat(issuer.issueCertificates(VALIDITY, false)).containsExactly(NAME);
+    Files.writeString(secrets.getKeyFile(NAME), "");
+    assertThat(issuer.issueCertificates(VALIDITY, false)).containsExactly(NAME);
+    copyKey(NAME);
+    assertThat(issuer.issueCertificates(VALIDITY, false)).containsExactly(NAME);
+    assertThat(issuer.issueCertificates(VALIDITY, false)).isEmpty();
+  }
+
+  @Test
   void refusesToLoadTheKeyOfAnotherCertificate() throws IOException {
     copyKey(NAME);
 
