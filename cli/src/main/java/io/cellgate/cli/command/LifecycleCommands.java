@@ -36,6 +36,7 @@ final class LifecycleCommands {
       List<String> ids = selector.selectLocalIds(config, launcher::isRunningHere);
       int runningCount = launcher.findPids(ids).size();
       launcher.stopProcesses(ids);
+      runningCount += launcher.killUnlockedProcesses(ids);
       launcher.releaseResources(ids);
       output.printf(
           "Processes stopped: %d. The data remains in %s.%n", runningCount, config.getDataRoot());

@@ -66,6 +66,8 @@ public final class ProcessLauncher {
   public List<String> startProcesses(Collection<String> ids) {
     Map<String, Long> runningPids = findPids(ids);
     List<String> stoppedIds = ids.stream().filter(id -> !runningPids.containsKey(id)).toList();
+    // The process checks it too, but its log file is created here.
+    stoppedIds.forEach(id -> new DataDirectory(config, id).requireSameUser());
     // More JVMs starting at once would starve the running ones of CPU, and cause elections.
     int maxStartingCount = 2 * Runtime.getRuntime().availableProcessors();
     List<Process> started = new ArrayList<>();
@@ -95,6 +97,23 @@ public final class ProcessLauncher {
     } catch (CommandException _) {
       killProcesses(ids);
     }
+  }
+
+  /** Kills those of {@code ids} that {@link #stopProcesses} has missed, and returns their count. */
+  public int killUnlockedProcesses(Collection<String> ids) {
+    List<ProcessHandle> handles = UnlockedProcesses.findProcesses(config, ids);
+    // No SIGTERM: an orderly stop would write to the paths of the missing directory.
+    handles.forEach(ProcessHandle::destroyForcibly);
+    Polling.waitUntilResolved(
+        "processes without a lock file did not stop",
+        STOP_TIMEOUT,
+        () ->
+            handles.stream()
+                // A zombie is alive, but has no command.
+                .filter(handle -> handle.info().command().isPresent())
+                .map(handle -> "pid " + handle.pid())
+                .toList());
+    return handles.size();
   }
 
   /** Sends SIGKILL to all of {@code ids} at once. */

@@ -78,6 +78,7 @@ public final class DataDirectory {
 
   /** Locks the directory until this process exits, and verifies or records its owner. */
   public void acquire() throws IOException {
+    requireSameUser();
     DurableFiles.createDirectories(path);
     FileChannel channel =
         FileChannel.open(getLockFile(), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -117,6 +118,28 @@ public final class DataDirectory {
               + expected);
     }
     getIdentityFile().writeIfChanged(expected);
+  }
+
+  /** Refuses root if another user runs this process: that user could not open root's new files. */
+  public void requireSameUser() {
+    if (!System.getProperty("user.name").equals("root")) {
+      return;
+    }
+    // The markers name the user of a directory that is new or was emptied.
+    for (Path file : List.of(getLockFile(), getInstanceMarker(), getCreationMarker())) {
+      try {
+        String owner = Files.getOwner(file).getName();
+        if (!owner.equals("root")) {
+          throw new CommandException(
+              "%s belongs to user %s; start %s as that user".formatted(file, owner, process.id()));
+        }
+        return;
+      } catch (NoSuchFileException _) {
+        // The next file decides.
+      } catch (IOException e) {
+        throw new CommandException("cannot read the owner of " + file + ": " + e, e);
+      }
+    }
   }
 
   /** Throws a {@link CommandException} if the directory is that of another cluster's process. */

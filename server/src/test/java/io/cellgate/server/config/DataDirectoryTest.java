@@ -1,5 +1,9 @@
 package io.cellgate.server.config;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -12,6 +16,20 @@ import org.junit.jupiter.api.io.TempDir;
 
 class DataDirectoryTest {
   @TempDir Path root;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"router-a-0/lock", "router-a-0.instance", "router-a-0.create"})
+  @EnabledIfSystemProperty(named = "user.name", matches = "root")
+  void rootWritesNoFileForAProcessOfAnotherUser(String ownedFile) throws IOException {
+    ClusterConfig config = TestConfigs.createConfig(root, 1);
+    DataDirectory directory = new DataDirectory(config, "router-a-0");
+    Path file = config.getDataRoot().resolve(ownedFile);
+    DurableFiles.writeFile(file, "");
+    Files.setAttribute(file, "unix:uid", 65534);
+
+    assertThatThrownBy(directory::acquire).hasMessageContaining("start router-a-0 as that user");
+    assertThat(directory.getPath().resolve("identity.json")).doesNotExist();
+  }
 
   @Test
   void processThatHasNotWrittenItsPidIsNotTakenForItsPredecessor() throws IOException {
