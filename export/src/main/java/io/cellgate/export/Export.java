@@ -50,6 +50,9 @@ public final class Export {
   private final ExportOptions options;
   private final PrintWriter progress;
 
+  /** Whether the job precedes this process, which was asked for a new export. */
+  private boolean mayHaveEarlierJob;
+
   private Export(
       NodeClient client,
       OutputDirectory directory,
@@ -91,6 +94,7 @@ public final class Export {
       throw new ExportException(directory.getRoot() + " already holds a complete export");
     }
     if (manifest == null) {
+      registerWorker();
       manifest = exportUnderLease(job);
     } else {
       directory.requireFiles(manifest);
@@ -115,11 +119,8 @@ public final class Export {
     }
     if (job == null) {
       job = waitForJob();
-    } else if (options.workerIndex() == 0
-        && !options.resume()
-        && directory.findManifest() == null) {
-      throw new ExportException(
-          directory.getRoot() + " holds an unfinished export; add --resume to continue it");
+    } else {
+      mayHaveEarlierJob = !options.resume();
     }
     if (job.clusterId() != topology.getClusterId()) {
       throw new ExportException(directory.getRoot() + " holds an export of another cluster");
@@ -130,6 +131,22 @@ public final class Export {
               + " holds an export with a different database, tables, columns, filter, format or token");
     }
     return job;
+  }
+
+  /** Only the first run of a worker above 0 can be late; any other run repeats the command. */
+  private void registerWorker() throws IOException {
+    boolean mayBeLate = options.workerIndex() > 0 && directory.markWorkerStarted(options.workerIndex());
+    if (mayHaveEarlierJob && !mayBeLate) {
+      directory.markResumeRequired();
+    }
+    checkResumeOption();
+  }
+
+  private void checkResumeOption() {
+    if (mayHaveEarlierJob && directory.isResumeRequired()) {
+      throw new ExportException(
+          directory.getRoot() + " holds an unfinished export; add --resume to continue it");
+    }
   }
 
   private ExportJob createJob() throws IOException, InterruptedException {
@@ -189,6 +206,7 @@ public final class Export {
         PositionToken.encode(job.clusterId(), job.cut().position()),
         job.cut().countOriginalHolders(),
         HexFormat.of().toHexDigits(snapshotId));
+    progress.println("The export started at " + job.startTime() + ".");
     progress.flush();
     // Two threads, so that a slow progress report cannot delay a renewal.
     try (ScheduledExecutorService timer = Executors.newScheduledThreadPool(2)) {
@@ -294,6 +312,8 @@ public final class Export {
     }
     // After the last read, and also for the shards of earlier runs and other workers.
     new RecoveryCheck(client, job.cut()).confirmCut(options.timeout());
+    // Worker 0 of the same command may have been refused since this worker started.
+    checkResumeOption();
     Manifest manifest = Manifest.create(job, plans, states);
     directory.writeManifest(manifest);
     return manifest;

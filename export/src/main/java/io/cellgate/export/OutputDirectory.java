@@ -1,5 +1,6 @@
 package io.cellgate.export;
 
+import java.nio.file.FileAlreadyExistsException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -42,12 +43,14 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * TABLE/shard-SSSS-PPPPP.parquet   manifest.json
  * .work/job.json   .work/shard-S.json   .work/shard-S.RUN.tmp   .work/lock
+ * .work/worker-I   .work/resume-required
  * </pre>
  */
 final class OutputDirectory implements AutoCloseable {
   private static final ObjectMapper MAPPER =
       JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
   private static final String WORK_DIRECTORY = ".work";
+  private static final String RESUME_REQUIRED_MARKER = "resume-required";
   private static final int MAX_FILE_NAME_BYTES = 255;
 
   private final Path root;
@@ -94,6 +97,30 @@ final class OutputDirectory implements AutoCloseable {
         Files.deleteIfExists(file);
       }
     }
+    return true;
+  }
+
+  /** Records that {@code workerIndex} takes part in the job; false if it has before. */
+  boolean markWorkerStarted(int workerIndex) throws IOException {
+    return createMarker("worker-" + workerIndex);
+  }
+
+  /** Records that a new export was requested in this directory, and refused. */
+  void markResumeRequired() throws IOException {
+    var _ = createMarker(RESUME_REQUIRED_MARKER);
+  }
+
+  boolean isResumeRequired() {
+    return Files.exists(workDirectory.resolve(RESUME_REQUIRED_MARKER));
+  }
+
+  private boolean createMarker(String name) throws IOException {
+    try {
+      PrivateFiles.openOutput(workDirectory.resolve(name), CREATE_NEW).close();
+    } catch (FileAlreadyExistsException _) {
+      return false;
+    }
+    syncPath(workDirectory);
     return true;
   }
 
