@@ -1,5 +1,6 @@
 package io.cellgate.cli.operations;
 
+import io.cellgate.transport.protocol.RetentionOptions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -82,6 +83,24 @@ class MalformedMessageIT {
         });
     assertThat(cluster.getLauncher().findPids(config.getProcessIds())).isEqualTo(pids);
     Notes.createTable(() -> cluster.connect("a"));
+  }
+
+  @Test
+  void nodeClosesTheConnectionOfARequestThatDoesNotFitItsShard() throws Exception {
+    Network endpoint =
+        openEndpoint(new NettyNetwork(loop, config.createCredentials(Credentials.OPERATOR_ID)));
+    RetentionOptions terms = RetentionOptions.createForExport(1, "test", 1L << 40, 1L << 30);
+    for (Request request :
+        List.of(
+            new Request.ExecuteAndPrepare(new TransactionId(1, 1), 1, List.of(), List.of()),
+            new Request.OfferSnapshot(terms, 1, 1, 0, terms.leaseNanos(), "unknown"),
+            new Request.OfferSnapshot(terms, 1, 1, 0, terms.leaseNanos(), REPLICA_ID))) {
+      ByteWriter frame = new ByteWriter();
+      new NodeLink.Frame(1, 0, request).writeTo(frame);
+      sendUntilClosed(endpoint, REPLICA_ID, Service.SHARD, frame.toByteArray());
+    }
+    Notes.createTable(() -> cluster.connect("a"));
+    assertThat(cluster.getLauncher().findPids(config.getProcessIds())).isEqualTo(pids);
   }
 
   @Test

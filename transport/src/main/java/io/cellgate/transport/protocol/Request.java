@@ -1,5 +1,6 @@
 package io.cellgate.transport.protocol;
 
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.KeyRange;
@@ -89,6 +90,24 @@ public sealed interface Request extends Message {
           "shard " + inDoubt.shard() + " has no replica " + inDoubt.nodeId());
     }
     return this;
+  }
+
+  /** Like {@link #checkIndexes}, and also throws if this request does not fit {@code receiver}. */
+  default Request checkReceiver(Topology topology, ReplicaSpec receiver) {
+    boolean isValid =
+        switch (this) {
+          case Commit _, ExecuteAndPrepare _ -> participants().contains(receiver.shard());
+          case OfferSnapshot offer ->
+              topology.getReplicas(receiver.shard()).stream()
+                  .anyMatch(peer -> !peer.equals(receiver) && peer.id().equals(offer.sourceId()));
+          default -> true;
+        };
+    if (!isValid) {
+      throw new IllegalArgumentException(
+          "the participants or the source of %s do not fit replica %s"
+              .formatted(getClass().getSimpleName(), receiver.id()));
+    }
+    return checkIndexes(topology);
   }
 
   /**
