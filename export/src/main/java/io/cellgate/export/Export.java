@@ -135,7 +135,8 @@ public final class Export {
 
   /** Only the first run of a worker above 0 can be late; any other run repeats the command. */
   private void registerWorker() throws IOException {
-    boolean mayBeLate = options.workerIndex() > 0 && directory.markWorkerStarted(options.workerIndex());
+    boolean mayBeLate =
+        options.workerIndex() > 0 && directory.markWorkerStarted(options.workerIndex());
     if (mayHaveEarlierJob && !mayBeLate) {
       directory.markResumeRequired();
     }

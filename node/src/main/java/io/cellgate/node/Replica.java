@@ -406,7 +406,10 @@ public final class Replica {
       }
       Request decoded;
       try {
-        decoded = decodeMessage(message, reader -> Request.readFrom(reader).checkReceiver(topology, context.spec()));
+        decoded =
+            decodeMessage(
+                message,
+                reader -> Request.readFrom(reader).checkReceiver(topology, context.spec()));
       } catch (MalformedMessageException e) {
         releaseMemory.run();
         throw e;

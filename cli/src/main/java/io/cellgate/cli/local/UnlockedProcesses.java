@@ -16,7 +16,9 @@ final class UnlockedProcesses {
 
   private UnlockedProcesses() {}
 
-  /** Returns the processes that have the command line of one of {@code ids}, if its port is open. */
+  /**
+   * Returns the processes that have the command line of one of {@code ids}, if its port is open.
+   */
   static List<ProcessHandle> findProcesses(ClusterConfig config, Collection<String> ids) {
     return ProcessHandle.allProcesses().filter(handle -> isProcessOf(handle, config, ids)).toList();
   }

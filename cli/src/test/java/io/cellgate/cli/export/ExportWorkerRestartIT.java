@@ -3,7 +3,6 @@ package io.cellgate.cli.export;
 import static io.cellgate.cli.harness.Queries.execute;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cellgate.cli.harness.CommandResult;
 import io.cellgate.cli.harness.TestCluster;
 import io.cellgate.cli.harness.Waiting;
 import java.io.IOException;

@@ -1,6 +1,5 @@
 package io.cellgate.cli.operations;
 
-import io.cellgate.transport.protocol.RetentionOptions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -23,6 +22,7 @@ import io.cellgate.transport.netty.NettyNetwork;
 import io.cellgate.transport.protocol.NodeLink;
 import io.cellgate.transport.protocol.ReplicaReport;
 import io.cellgate.transport.protocol.Request;
+import io.cellgate.transport.protocol.RetentionOptions;
 import io.cellgate.transport.protocol.TransactionId;
 import java.net.Socket;
 import java.nio.file.Files;

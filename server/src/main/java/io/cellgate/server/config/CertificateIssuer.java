@@ -1,6 +1,5 @@
 package io.cellgate.server.config;
 
-import javax.net.ssl.SSLException;
 import io.cellgate.server.CommandException;
 import io.cellgate.transport.netty.Credentials;
 import io.cellgate.transport.netty.PeerTls;
@@ -28,6 +27,7 @@ import java.util.Date;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLException;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.X500NameBuilder;
@@ -67,8 +67,8 @@ public final class CertificateIssuer {
   }
 
   /**
-   * Issues a certificate for the operator and each host that lacks a valid one or its key, creating the
-   * authority at first use, and returns their names.
+   * Issues a certificate for the operator and each host that lacks a valid one or its key, creating
+   * the authority at first use, and returns their names.
    *
    * @param renew whether to replace existing host and operator certificates too
    */

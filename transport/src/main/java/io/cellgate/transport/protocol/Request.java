@@ -1,10 +1,10 @@
 package io.cellgate.transport.protocol;
 
-import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.shard.ShardRequest;
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.core.topology.Topology;
 import io.cellgate.transport.Message;
 import java.util.List;
