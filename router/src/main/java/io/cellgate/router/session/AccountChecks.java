@@ -24,12 +24,17 @@ final class AccountChecks {
 
   boolean checkIsFresh(Staleness staleness) {
     return state.getUser().equals(Account.ROOT_USER)
-        || state.loop.getAccountFreshness(staleness).checkIsFresh();
+        || state.loop.getAccountFreshness(staleness).checkIsFresh(state.getUser());
   }
 
   /** Runs {@code callback} when the accounts are fresh. A {@code timeoutNanos} of 0 means none. */
   void awaitAccounts(Staleness staleness, long timeoutNanos, Callback<Boolean> callback) {
-    startWait(staleness, timeoutNanos, callback, callback::onFailure);
+    startWait(state.getUser(), staleness, timeoutNanos, callback, callback::onFailure);
+  }
+
+  /** Like {@link #awaitAccounts}, for {@code user}, who is not yet the connection's account. */
+  void awaitLoginAccount(String user, Callback<Boolean> callback) {
+    startWait(user, Staleness.REPLICA_READ, 0, callback, callback::onFailure);
   }
 
   /** Like {@link #awaitAccounts} for a replica read, but reports false if replicas refuse it. */
@@ -37,7 +42,7 @@ final class AccountChecks {
     if (state.loop.cluster.isCutOff()) {
       callback.onSuccess(false);
     } else {
-      startWait(Staleness.REPLICA_READ, timeoutNanos, callback, _ -> callback.onSuccess(false));
+      startWait(state.getUser(), Staleness.REPLICA_READ, timeoutNanos, callback, _ -> callback.onSuccess(false));
     }
   }
 
@@ -67,7 +72,7 @@ final class AccountChecks {
   private void awaitLoginConfirmation() {
     AccountFreshness freshness = state.loop.getAccountFreshness(Staleness.CURRENT);
     loginWait =
-        freshness.awaitAccounts(
+        freshness.awaitAccounts(state.getUser(),
             Callback.of(
                 catalog -> finishLoginConfirmation(catalog.findAccount(state.getUser())),
                 _ -> awaitLoginConfirmation()));
@@ -81,7 +86,7 @@ final class AccountChecks {
     }
   }
 
-  private void startWait(
+  private void startWait(String user,
       Staleness staleness,
       long timeoutNanos,
       Callback<Boolean> callback,
@@ -97,7 +102,7 @@ final class AccountChecks {
     }
     AccountFreshness freshness = state.loop.getAccountFreshness(staleness);
     commandWait =
-        freshness.awaitAccounts(
+        freshness.awaitAccounts(user,
             Callback.of(
                 _ -> {
                   cancelCommandWait();

@@ -1,5 +1,9 @@
 package io.cellgate.router.session;
 
+import org.jspecify.annotations.Nullable;
+import java.util.List;
+import java.util.Collections;
+import java.util.ArrayList;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -35,7 +39,10 @@ final class AccountFreshness {
   /** It outlasts a failover. */
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(5);
 
-  private record Waiter(ClusterTime arrival, long arrivalNanoTime, Callback<Catalog> callback) {}
+  /** Bounds the reads of single accounts in each interval, which pile up if no shard answers. */
+  private static final int MAX_ACCOUNT_READS = 16;
+
+  private record Waiter(String user, ClusterTime arrival, long arrivalNanoTime, Callback<Catalog> callback) {}
 
   private final EventLoop loop;
   private final Cluster cluster;
@@ -44,6 +51,9 @@ final class AccountFreshness {
 
   /** A connection has at most two: for its command and for its login. */
   private final Set<Waiter> waiters = new LinkedHashSet<>();
+
+  /** The accounts whose requests have found the last read overdue. */
+  private final Set<String> overdueUsers = new LinkedHashSet<>();
 
   private boolean isThrottled;
   private boolean readsPrimaryNext;
@@ -55,25 +65,31 @@ final class AccountFreshness {
     this.staleness = staleness;
   }
 
-  /** Returns whether the cached accounts may authorize a request that arrives now. */
-  boolean checkIsFresh() {
-    long ageNanos = getAgeNanos(ClusterTime.getCurrent(cluster, loop));
+  /** Returns whether the cached account {@code user} may authorize a request that arrives now. */
+  boolean checkIsFresh(String user) {
+    long ageNanos = getAgeNanos(user, ClusterTime.getCurrent(cluster, loop));
     if (ageNanos > REFRESH_AGE_NANOS) {
+      overdueUsers.add(user);
       startRead();
     }
     return ageNanos <= MAX_AGE_NANOS;
   }
 
   /** Runs {@code callback} in a later task, once the accounts are fresh for the present instant. */
-  Cancellable awaitAccounts(Callback<Catalog> callback) {
-    Waiter waiter = new Waiter(ClusterTime.getCurrent(cluster, loop), loop.nanoTime(), callback);
+  Cancellable awaitAccounts(String user, Callback<Catalog> callback) {
+    Waiter waiter = new Waiter(user, ClusterTime.getCurrent(cluster, loop), loop.nanoTime(), callback);
     waiters.add(waiter);
     startRead();
     return () -> waiters.remove(waiter);
   }
 
-  private long getAgeNanos(ClusterTime time) {
-    ClusterTime readStart = catalogs.getLastReadStart(staleness);
+  private long getAgeNanos(String user, ClusterTime time) {
+    return Math.min(
+        computeAgeNanos(catalogs.getLastReadStart(staleness), time),
+        computeAgeNanos(catalogs.getLastConfirmationStart(user), time));
+  }
+
+  private static long computeAgeNanos(@Nullable ClusterTime readStart, ClusterTime time) {
     return readStart == null ? Long.MAX_VALUE : time.getNanosSince(readStart);
   }
 
@@ -81,6 +97,7 @@ final class AccountFreshness {
     if (!isThrottled) {
       isThrottled = true;
       loop.execute(this::readCatalog);
+      loop.execute(this::confirmAccounts);
       loop.schedule(READ_INTERVAL_NANOS, this::checkWaiters);
     }
   }
@@ -94,8 +111,8 @@ final class AccountFreshness {
         };
     Consumer<DatabaseException> onFailure =
         error -> {
-          // Several shards have refused what a replica read needs, so that read need not wait.
-          if (staleness == Staleness.REPLICA_READ) {
+          // The waiters' own reads would be refused at once too.
+          if (staleness == Staleness.REPLICA_READ && !CatalogCache.hasUsableReplica(cluster, loop)) {
             resumeWaiters();
             finishWaiters(
                 waiter -> startNanoTime - waiter.arrivalNanoTime() >= 0,
@@ -118,6 +135,17 @@ final class AccountFreshness {
     }
   }
 
+  /** DDL in doubt blocks the catalog on every shard, for as long as one of them has no quorum. */
+  private void confirmAccounts() {
+    waiters.forEach(waiter -> overdueUsers.add(waiter.user()));
+    List<String> users = new ArrayList<>(overdueUsers);
+    overdueUsers.clear();
+    Collections.shuffle(users, loop.getRandom());
+    users.stream()
+        .limit(MAX_ACCOUNT_READS)
+        .forEach(user -> catalogs.confirmAccount(cluster, loop, user, this::resumeWaiters));
+  }
+
   private void checkWaiters() {
     isThrottled = false;
     resumeWaiters();
@@ -134,7 +162,7 @@ final class AccountFreshness {
     // A waiter will read at the present cut, which may have jumped since its arrival.
     long cut = cluster.chooseCut(0);
     finishWaiters(
-        waiter -> getAgeNanos(new ClusterTime(waiter.arrival().proofTime(), cut)) <= MAX_AGE_NANOS,
+        waiter -> getAgeNanos(waiter.user(), new ClusterTime(waiter.arrival().proofTime(), cut)) <= MAX_AGE_NANOS,
         callback -> callback.onSuccess(catalogs.getCatalog()));
   }
 

@@ -105,10 +105,8 @@ final class Session implements CommandHandler {
     boolean isRoot = user.equals(Account.ROOT_USER);
     if (!isRoot
         && cached != null
-        && !state.loop.getAccountFreshness(Staleness.REPLICA_READ).checkIsFresh()) {
-      state.accountChecks.awaitAccounts(
-          Staleness.REPLICA_READ,
-          0,
+        && !state.loop.getAccountFreshness(Staleness.REPLICA_READ).checkIsFresh(user)) {
+      state.accountChecks.awaitLoginAccount(user,
           responder.continueWith(_ -> verifyPassword(user, isMatch, callback)));
     } else if (isRoot || (cached != null && cached.level() != AccessLevel.NONE)) {
       responder.runGuarded(() -> respond.accept(cached));

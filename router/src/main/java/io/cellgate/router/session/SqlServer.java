@@ -113,7 +113,7 @@ public final class SqlServer implements AutoCloseable {
     boolean isAccepted =
         isCachedReader(user, password)
             && (user.equals(Account.ROOT_USER)
-                || (awaitAccounts() && isCachedReader(user, password)));
+                || (awaitAccounts(user) && isCachedReader(user, password)));
     server.counters.failedLogins.add(isAccepted ? 0 : 1);
     return isAccepted;
   }
@@ -126,16 +126,16 @@ public final class SqlServer implements AutoCloseable {
   }
 
   /** Blocks, and returns whether the cached accounts are fresh. */
-  private boolean awaitAccounts() {
+  private boolean awaitAccounts(String user) {
     LoopState loop = server.loops.getFirst();
     CompletableFuture<Boolean> isFresh = new CompletableFuture<>();
     loop.loop.execute(() -> {
       AccountFreshness freshness = loop.getAccountFreshness(Staleness.REPLICA_READ);
-      if (freshness.checkIsFresh()) {
+      if (freshness.checkIsFresh(user)) {
         isFresh.complete(true);
       } else {
         var _ =
-            freshness.awaitAccounts(
+            freshness.awaitAccounts(user,
                 Callback.of(_ -> isFresh.complete(true), _ -> isFresh.complete(false)));
       }
     });

@@ -172,6 +172,21 @@ class AccountFreshnessTest extends SessionFixture {
   }
 
   @Test
+  void ddlInDoubtBlocksOnlyChangedAccounts() throws SQLException {
+    Connection dropped = server.connectAs("reader", "secret");
+    cluster.hasDdlInDoubt = true;
+    cluster.stalledShard = 0;
+    executeDuringPause("DROP USER reader");
+
+    execute(client, TOTAL);
+    cluster.missedNanos.addAndGet(PAUSE_NANOS);
+    execute(client, INCREMENT);
+    cluster.missedNanos.addAndGet(PAUSE_NANOS);
+    assertThat(queryRow(server.connectAs("ann", "secret"), TOTAL)).isEqualTo("61");
+    assertFails(dropped, TOTAL, 9001);
+  }
+
+  @Test
   void staleReplicasDoNotAuthorizeWrite() throws SQLException {
     execute(client, "BEGIN", INCREMENT);
     cluster.lacksPrimaries = true;

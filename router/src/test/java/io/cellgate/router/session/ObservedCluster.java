@@ -1,5 +1,6 @@
 package io.cellgate.router.session;
 
+import java.util.Arrays;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.EventLoop;
@@ -54,6 +55,9 @@ final class ObservedCluster implements Cluster {
 
   /** While true, only replicas with the full staleness bound answer reads of the catalog. */
   volatile boolean lacksPrimaries;
+
+  /** While true, every read of the catalog's generation waits, as it does for DDL in doubt. */
+  volatile boolean hasDdlInDoubt;
 
   /** The shard that answers no read of the catalog, or -1. */
   volatile int stalledShard = -1;
@@ -254,6 +258,7 @@ final class ObservedCluster implements Cluster {
           opening.kind() == Kind.TRANSACTION || opening.limitNanos() < MAX_STALENESS_NANOS;
       boolean isDelayed =
           delaysCatalogReads
+              || (hasDdlInDoubt && Arrays.equals(requests.getFirst().program(), new byte[] {0, 0}))
               || (lacksPrimaries && needsPrimary)
               || requests.getFirst().shard() == stalledShard;
       if (isDelayed && isCatalogProgram(requests)) {

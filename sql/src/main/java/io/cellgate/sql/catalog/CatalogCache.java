@@ -64,6 +64,9 @@ public final class CatalogCache {
   private final AtomicInteger dataLossCount = new AtomicInteger();
   private final Map<Staleness, ClusterTime> lastReadStarts = new ConcurrentHashMap<>();
 
+  /** By user, for {@link #confirmAccount}. A later read of the whole catalog replaces them. */
+  private final Map<String, ClusterTime> confirmationStarts = new ConcurrentHashMap<>();
+
   /** The start of the first successful read after a gap, until a read is recorded again. */
   private @Nullable ClusterTime gapEnd;
 
@@ -86,6 +89,32 @@ public final class CatalogCache {
    */
   public @Nullable ClusterTime getLastReadStart(Staleness staleness) {
     return lastReadStarts.get(staleness);
+  }
+
+  /** Returns when the latest successful {@link #confirmAccount} of {@code user} started, or null. */
+  public @Nullable ClusterTime getLastConfirmationStart(String user) {
+    return confirmationStarts.get(user);
+  }
+
+  /** Asks one random shard, and runs {@code onConfirmed} if the cached {@code user} is current. */
+  public void confirmAccount(Cluster cluster, EventLoop loop, String user, Runnable onConfirmed) {
+    ClusterTime start = ClusterTime.getCurrent(cluster, loop);
+    Consumer<Boolean> onResult =
+        isEqual -> {
+          if (isEqual) {
+            confirmationStarts.merge(user, start, CatalogCache::getLaterTime);
+            onConfirmed.run();
+          }
+        };
+    for (int shard : chooseShards(cluster, loop, false, 1)) {
+      ShardSession session = cluster.openCut(Staleness.CURRENT.createCutOptions());
+      AccountReader.compareAccount(
+          session, shard, user, getCatalog(), Sessions.closeBefore(session, Callback.of(onResult, _ -> {})));
+    }
+  }
+
+  public static boolean hasUsableReplica(Cluster cluster, EventLoop loop) {
+    return !chooseShards(cluster, loop, false, 1).isEmpty();
   }
 
   /** Like the method below, with the site cut for the replicas. */
@@ -255,9 +284,16 @@ public final class CatalogCache {
         lastReadStarts.merge(
             staleness,
             start,
-            (last, next) -> next.proofTime() - last.proofTime() > 0 ? next : last);
+            CatalogCache::getLaterTime);
       }
     }
+    if (maxStalenessNanos <= Staleness.CURRENT.maxNanos) {
+      confirmationStarts.values().removeIf(time -> start.proofTime() - time.proofTime() > 0);
+    }
+  }
+
+  private static ClusterTime getLaterTime(ClusterTime left, ClusterTime right) {
+    return right.proofTime() - left.proofTime() > 0 ? right : left;
   }
 
   /** Replicas accept a cut for 5 s, so after a shorter pause they would confirm old accounts. */

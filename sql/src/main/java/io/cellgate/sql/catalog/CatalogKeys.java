@@ -45,6 +45,10 @@ final class CatalogKeys {
     return objectKey[2];
   }
 
+  static byte[] getAccountKey(String user) {
+    return startObjectKey(ACCOUNT).writeString(user).toByteArray();
+  }
+
   static byte[] getVersionKey(long tableId) {
     return startKey('v').writeLong(tableId).toByteArray();
   }

@@ -64,7 +64,7 @@ final class CatalogObjects {
             encodeValue(database::writeTo)));
     accounts.forEach((user, account) ->
         entries.put(
-            CatalogKeys.startObjectKey(CatalogKeys.ACCOUNT).writeString(user).toByteArray(),
+            CatalogKeys.getAccountKey(user),
             encodeValue(account::writeTo)));
     tables.forEach((id, table) -> {
       entries.put(CatalogKeys.getTableKey(id), encodeValue(table::writeTo));

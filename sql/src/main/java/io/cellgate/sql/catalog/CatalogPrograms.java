@@ -14,7 +14,8 @@ public final class CatalogPrograms {
     WRITE_INDEX_ENTRIES(BackfillPrograms::writeEntries),
     RAISE_ID_FENCE(IdCounter::raiseFence),
     READ_ID_COUNTER(IdCounter::readCounter),
-    SCAN_MAX_ID(MaxIdScan::scanPage);
+    SCAN_MAX_ID(MaxIdScan::scanPage),
+    READ_ACCOUNT(AccountReader::readAccount);
 
     @SuppressWarnings("ImmutableEnumChecker") // A ShardProgram is immutable by contract.
     private final ShardProgram program;
