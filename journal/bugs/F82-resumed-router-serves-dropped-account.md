@@ -39,5 +39,5 @@ After pauses of 3.5 s, 63 of 80 reads of a dropped account ran with the first ve
 A second check before a retry or commit cannot stop a request that is already in the network. MySQL also checks rights only at the start of a statement.
 
 **Cost.** One more point read per second on each router of a cluster with accounts, and a clock read for each of their statements. If a router resumes while no primary answers, their reads wait 1 s. On a router that has been cut off for 7 s, only root can log in,
-open the status page, or see and kill other accounts' connections. By reading: a DDL transaction that stays in doubt for over about 5 s blocks catalog reads, and with them every account but root, until it resolves.
+open the status page, or see and kill other accounts' connections. The fix caused [F100](F100-ddl-in-doubt-locks-out-accounts.md).
 A connection that logs in during a failover is closed if its password changes before the router has confirmed it. `USE` still relies on the cached accounts, and tells only whether a database exists.

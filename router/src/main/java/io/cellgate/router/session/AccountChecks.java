@@ -42,7 +42,12 @@ final class AccountChecks {
     if (state.loop.cluster.isCutOff()) {
       callback.onSuccess(false);
     } else {
-      startWait(state.getUser(), Staleness.REPLICA_READ, timeoutNanos, callback, _ -> callback.onSuccess(false));
+      startWait(
+          state.getUser(),
+          Staleness.REPLICA_READ,
+          timeoutNanos,
+          callback,
+          _ -> callback.onSuccess(false));
     }
   }
 
@@ -72,7 +77,8 @@ final class AccountChecks {
   private void awaitLoginConfirmation() {
     AccountFreshness freshness = state.loop.getAccountFreshness(Staleness.CURRENT);
     loginWait =
-        freshness.awaitAccounts(state.getUser(),
+        freshness.awaitAccounts(
+            state.getUser(),
             Callback.of(
                 catalog -> finishLoginConfirmation(catalog.findAccount(state.getUser())),
                 _ -> awaitLoginConfirmation()));
@@ -86,7 +92,8 @@ final class AccountChecks {
     }
   }
 
-  private void startWait(String user,
+  private void startWait(
+      String user,
       Staleness staleness,
       long timeoutNanos,
       Callback<Boolean> callback,
@@ -102,7 +109,8 @@ final class AccountChecks {
     }
     AccountFreshness freshness = state.loop.getAccountFreshness(staleness);
     commandWait =
-        freshness.awaitAccounts(user,
+        freshness.awaitAccounts(
+            user,
             Callback.of(
                 _ -> {
                   cancelCommandWait();

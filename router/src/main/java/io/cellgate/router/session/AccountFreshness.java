@@ -1,9 +1,5 @@
 package io.cellgate.router.session;
 
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import java.util.Collections;
-import java.util.ArrayList;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -17,10 +13,14 @@ import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.CatalogCache;
 import io.cellgate.sql.catalog.CatalogCache.Staleness;
 import io.cellgate.sql.catalog.ClusterTime;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the requests of one event loop wait while the router's last catalog read of a given {@link
@@ -42,7 +42,8 @@ final class AccountFreshness {
   /** Bounds the reads of single accounts in each interval, which pile up if no shard answers. */
   private static final int MAX_ACCOUNT_READS = 16;
 
-  private record Waiter(String user, ClusterTime arrival, long arrivalNanoTime, Callback<Catalog> callback) {}
+  private record Waiter(
+      String user, ClusterTime arrival, long arrivalNanoTime, Callback<Catalog> callback) {}
 
   private final EventLoop loop;
   private final Cluster cluster;
@@ -77,7 +78,8 @@ final class AccountFreshness {
 
   /** Runs {@code callback} in a later task, once the accounts are fresh for the present instant. */
   Cancellable awaitAccounts(String user, Callback<Catalog> callback) {
-    Waiter waiter = new Waiter(user, ClusterTime.getCurrent(cluster, loop), loop.nanoTime(), callback);
+    Waiter waiter =
+        new Waiter(user, ClusterTime.getCurrent(cluster, loop), loop.nanoTime(), callback);
     waiters.add(waiter);
     startRead();
     return () -> waiters.remove(waiter);
@@ -112,7 +114,8 @@ final class AccountFreshness {
     Consumer<DatabaseException> onFailure =
         error -> {
           // The waiters' own reads would be refused at once too.
-          if (staleness == Staleness.REPLICA_READ && !CatalogCache.hasUsableReplica(cluster, loop)) {
+          if (staleness == Staleness.REPLICA_READ
+              && !CatalogCache.hasUsableReplica(cluster, loop)) {
             resumeWaiters();
             finishWaiters(
                 waiter -> startNanoTime - waiter.arrivalNanoTime() >= 0,
@@ -162,7 +165,9 @@ final class AccountFreshness {
     // A waiter will read at the present cut, which may have jumped since its arrival.
     long cut = cluster.chooseCut(0);
     finishWaiters(
-        waiter -> getAgeNanos(waiter.user(), new ClusterTime(waiter.arrival().proofTime(), cut)) <= MAX_AGE_NANOS,
+        waiter ->
+            getAgeNanos(waiter.user(), new ClusterTime(waiter.arrival().proofTime(), cut))
+                <= MAX_AGE_NANOS,
         callback -> callback.onSuccess(catalogs.getCatalog()));
   }
 

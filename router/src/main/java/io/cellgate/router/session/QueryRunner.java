@@ -76,12 +76,19 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
   private boolean isRunningLastRowQuery;
   private Cancellable timer = Cancellable.NONE;
 
+  /** The part of its timeout that the statement has used before it runs. */
+  private long waitedNanos;
+
   QueryRunner(SessionState state, Responder responder) {
     this.state = state;
     this.transaction = state.transaction;
     this.catalogChecks = transaction.catalogChecks;
     this.responder = responder;
     this.responses = state.connection.getResponses();
+  }
+
+  void setWaitedNanos(long nanos) {
+    waitedNanos = nanos;
   }
 
   void run(StatementTemplate statement, @Nullable Object[] values) {
@@ -121,7 +128,9 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
     long timeoutNanos = getTimeoutNanos(statement.getStatement());
     if (timeoutNanos > 0) {
       timer =
-          state.loop.loop.schedule(timeoutNanos, () -> interrupt(createTimeoutError(timeoutNanos)));
+          state.loop.loop.schedule(
+              Math.max(0, timeoutNanos - waitedNanos),
+              () -> interrupt(createTimeoutError(timeoutNanos)));
     }
   }
 

@@ -106,8 +106,8 @@ final class Session implements CommandHandler {
     if (!isRoot
         && cached != null
         && !state.loop.getAccountFreshness(Staleness.REPLICA_READ).checkIsFresh(user)) {
-      state.accountChecks.awaitLoginAccount(user,
-          responder.continueWith(_ -> verifyPassword(user, isMatch, callback)));
+      state.accountChecks.awaitLoginAccount(
+          user, responder.continueWith(_ -> verifyPassword(user, isMatch, callback)));
     } else if (isRoot || (cached != null && cached.level() != AccessLevel.NONE)) {
       responder.runGuarded(() -> respond.accept(cached));
     } else {

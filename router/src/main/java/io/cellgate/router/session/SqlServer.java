@@ -135,8 +135,8 @@ public final class SqlServer implements AutoCloseable {
         isFresh.complete(true);
       } else {
         var _ =
-            freshness.awaitAccounts(user,
-                Callback.of(_ -> isFresh.complete(true), _ -> isFresh.complete(false)));
+            freshness.awaitAccounts(
+                user, Callback.of(_ -> isFresh.complete(true), _ -> isFresh.complete(false)));
       }
     });
     return isFresh.completeOnTimeout(false, HTTP_ACCOUNT_TIMEOUT_SECONDS, SECONDS).join();

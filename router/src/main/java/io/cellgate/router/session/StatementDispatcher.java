@@ -58,6 +58,7 @@ final class StatementDispatcher {
       state.requestPosition(state.decodeToken(hintToken));
     }
     Statement statement = template.getStatement();
+    queries.setWaitedNanos(0);
     if (AccessControl.usesCachedAccounts(statement, state)) {
       Staleness staleness = AccessControl.getAccountStaleness(statement, state);
       if (!state.accountChecks.checkIsFresh(staleness)) {
@@ -71,7 +72,12 @@ final class StatementDispatcher {
   private void awaitAccounts(Statement statement, Staleness staleness, Runnable next) {
     long timeoutNanos =
         statement instanceof SessionStatement ? 0 : queries.getTimeoutNanos(statement);
-    Callback<Boolean> callback = responder.continueUnlessAbandoned(_ -> next.run());
+    long startNanoTime = state.loop.loop.nanoTime();
+    Callback<Boolean> callback =
+        responder.continueUnlessAbandoned(_ -> {
+          queries.setWaitedNanos(state.loop.loop.nanoTime() - startNanoTime);
+          next.run();
+        });
     if (transaction.isLongSnapshot() && staleness == Staleness.REPLICA_READ) {
       // A dump outlasts a partition. Its account had the right to read the snapshot's rows.
       state.accountChecks.tryAwaitAccounts(timeoutNanos, callback);

@@ -1,6 +1,5 @@
 package io.cellgate.router.session;
 
-import java.util.Arrays;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.EventLoop;
@@ -14,6 +13,7 @@ import io.cellgate.core.shard.Transaction;
 import io.cellgate.core.shard.TransactionOptions;
 import io.cellgate.sql.program.ProgramDecoder;
 import io.cellgate.sql.testing.MemoryCluster;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;

@@ -1,11 +1,11 @@
 package io.cellgate.sql.catalog;
 
-import java.util.Arrays;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.shard.ShardSession;
 import io.cellgate.core.shard.ShardView;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +13,9 @@ import org.jspecify.annotations.Nullable;
 final class AccountReader {
   private AccountReader() {}
 
-  /** Reports whether {@code shard} and {@code cached} have the same account {@code user}, or none. */
+  /**
+   * Reports whether {@code shard} and {@code cached} have the same account {@code user}, or none.
+   */
   static void compareAccount(
       ShardSession session, int shard, String user, Catalog cached, Callback<Boolean> callback) {
     byte[] arguments = new ByteWriter().writeString(user).toByteArray();
@@ -25,7 +27,9 @@ final class AccountReader {
     session.execute(
         List.of(CatalogPrograms.Kind.READ_ACCOUNT.createRequest(shard, arguments)),
         Callback.of(
-            pages -> callback.onSuccess(Arrays.equals(pages.getFirst().output(), expected.toByteArray())),
+            pages ->
+                callback.onSuccess(
+                    Arrays.equals(pages.getFirst().output(), expected.toByteArray())),
             callback::onFailure));
   }
 

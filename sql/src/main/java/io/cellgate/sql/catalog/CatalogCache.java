@@ -91,7 +91,9 @@ public final class CatalogCache {
     return lastReadStarts.get(staleness);
   }
 
-  /** Returns when the latest successful {@link #confirmAccount} of {@code user} started, or null. */
+  /**
+   * Returns when the latest successful {@link #confirmAccount} of {@code user} started, or null.
+   */
   public @Nullable ClusterTime getLastConfirmationStart(String user) {
     return confirmationStarts.get(user);
   }
@@ -109,7 +111,11 @@ public final class CatalogCache {
     for (int shard : chooseShards(cluster, loop, false, 1)) {
       ShardSession session = cluster.openCut(Staleness.CURRENT.createCutOptions());
       AccountReader.compareAccount(
-          session, shard, user, getCatalog(), Sessions.closeBefore(session, Callback.of(onResult, _ -> {})));
+          session,
+          shard,
+          user,
+          getCatalog(),
+          Sessions.closeBefore(session, Callback.of(onResult, _ -> {})));
     }
   }
 
@@ -281,10 +287,7 @@ public final class CatalogCache {
     gapEnd = null;
     for (Staleness staleness : Staleness.values()) {
       if (maxStalenessNanos <= staleness.maxNanos) {
-        lastReadStarts.merge(
-            staleness,
-            start,
-            CatalogCache::getLaterTime);
+        lastReadStarts.merge(staleness, start, CatalogCache::getLaterTime);
       }
     }
     if (maxStalenessNanos <= Staleness.CURRENT.maxNanos) {

@@ -63,9 +63,7 @@ final class CatalogObjects {
             CatalogKeys.startObjectKey(CatalogKeys.DATABASE).writeString(name).toByteArray(),
             encodeValue(database::writeTo)));
     accounts.forEach((user, account) ->
-        entries.put(
-            CatalogKeys.getAccountKey(user),
-            encodeValue(account::writeTo)));
+        entries.put(CatalogKeys.getAccountKey(user), encodeValue(account::writeTo)));
     tables.forEach((id, table) -> {
       entries.put(CatalogKeys.getTableKey(id), encodeValue(table::writeTo));
       entries.put(CatalogKeys.getVersionKey(id), CatalogKeys.encodeNumber(table.version()));
