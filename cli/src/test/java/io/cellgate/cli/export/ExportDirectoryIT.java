@@ -24,6 +24,7 @@ class ExportDirectoryIT {
   @Test
   void runningExportFailsAndBothResumeAtTheirOwnCuts() throws Exception {
     Path output = directory.resolve("output");
+    Path other = directory.resolve("other");
     Path moved = directory.resolve("moved");
     try (Connection connection = cluster.connect("a")) {
       Queries.execute(
@@ -32,25 +33,23 @@ class ExportDirectoryIT {
           IntStream.range(0, 2000)
               .mapToObj(id -> "(" + id + ", 1, REPEAT('x', 200))")
               .collect(Collectors.joining(",", "INSERT INTO t VALUES ", "")));
-      try (ExportProcess first = startSlowExport(output)) {
-        first.waitUntilMidway("t");
-        first.sendSignal("STOP");
-        Files.move(output, moved);
-        Queries.execute(connection, "UPDATE t SET version = 2");
-        try (ExportProcess second = startSlowExport(output)) {
-          second.waitUntilMidway("t");
-        }
-        Path state = output.resolve(".work/shard-0.json");
-        String expectedState = Files.readString(state);
-        first.sendSignal("CONT");
-
-        first.waitForExit().requireFailure();
-        assertThat(state).hasContent(expectedState);
+      try (ExportProcess export = startSlowExport(other)) {
+        export.waitUntilMidway("t");
       }
+      Queries.execute(connection, "UPDATE t SET version = 2");
+    }
+    String expectedState = Files.readString(other.resolve(".work/shard-0.json"));
+
+    try (ExportProcess export = startSlowExport(output)) {
+      export.waitUntilMidway("t");
+      Files.move(output, moved);
+      Files.move(other, output);
+      export.waitForExit().requireFailure();
     }
 
-    assertResumesWithVersion(moved, 1);
-    assertResumesWithVersion(output, 2);
+    assertThat(output.resolve(".work/shard-0.json")).hasContent(expectedState);
+    assertResumesWithVersion(output, 1);
+    assertResumesWithVersion(moved, 2);
   }
 
   private ExportProcess startSlowExport(Path output) throws IOException {

@@ -47,11 +47,6 @@ final class ExportProcess implements AutoCloseable {
     return new CommandResult(process.waitFor(), Files.readString(logFile));
   }
 
-  void sendSignal(String name) {
-    CommandResult.run(new ProcessBuilder("bash", "-c", "kill -" + name + " " + process.pid()))
-        .requireSuccess();
-  }
-
   /** Sends SIGKILL. */
   void kill() {
     process.destroyForcibly().onExit().join();
