@@ -35,7 +35,7 @@ B is an eighth of the heap. A replica's part of a shared budget follows the rule
 | Writes of `ExecuteAndPrepare` between pages | Charged with the unanswered requests | The router runs the statement as an ordinary transaction |
 | Growth of open transactions | A quarter of their limit, checked before each run of a program | They are measured and rolled back at once |
 | The one program that is running | One transaction's limit | 1197 |
-| Cross-shard outcomes and fences | B. They last about 25 s, [also with a shard down](outcome-collection.md) | Writes on the node's primaries wait, and then get 9002 |
+| Cross-shard outcomes and fences | B for those of the last 25 s; 1.5 B with those that [wait for a lost participant](outcome-collection.md) | Writes on the node's primaries wait, and then get 9002 |
 | Keys of PREPAREs that an earlier release logged | That log. Not charged | |
 
 ## Worst cases
@@ -50,7 +50,7 @@ All are computed from estimated object sizes. A node with 213 replicas has a hea
 | Writes of `ExecuteAndPrepare` between pages | Up to 64 MiB for each request of three iterations | Within the 384 MiB of requests | Within 128 MiB |
 | Probe steps, at 350 bytes | 5.5 MiB for each primary: 1.1 GiB | 7 MiB; 65 MiB with distinct keys of 3 KiB | 6 MiB; 54 MiB |
 | Probe visits, at 96 bytes | 183 MiB for each million steps a second | 96 MiB | 32 MiB |
-| Outcomes, at 192 bytes | 46 MiB for each 10,000 applied commits a second; unbounded while participants get no report of each other | 384 MiB | 128 MiB |
+| Outcomes, at 192 bytes | 46 MiB for each 10,000 applied commits a second; unbounded while participants get no report of each other | 576 MiB | 192 MiB |
 | Messages between replicas, at about 6 MiB for each peer | The same | 30 MiB, with five peers | 24 MiB |
 | Keys of PREPAREs of an earlier release | The same | Less than that release held, with the values | The same |
 

@@ -15,6 +15,7 @@ import io.cellgate.node.read.ReadService;
 import io.cellgate.node.read.RetainedSnapshots;
 import io.cellgate.node.read.SnapshotReads;
 import io.cellgate.node.service.Call;
+import io.cellgate.node.service.LoggedOutcomeMemory;
 import io.cellgate.node.service.MemoryBudget;
 import io.cellgate.node.service.NodeContext;
 import io.cellgate.node.service.ReplicaScope;
@@ -115,7 +116,10 @@ public final class Replica {
             log,
             state,
             scope.openAccount(node.budgets().history()),
-            scope.openAccount(node.budgets().loggedOutcomes()),
+            new LoggedOutcomeMemory(
+                scope.openAccount(node.budgets().recentLoggedOutcomes()),
+                scope.openAccount(node.budgets().loggedOutcomes()),
+                limits.outcomeRetentionNanos()),
             scope.openAccount(node.budgets().probeVisits()),
             node.transactionGrowth(),
             node.programs(),
@@ -267,7 +271,7 @@ public final class Replica {
         .setUsedBytes(
             state.getVersions().getMemoryBytes()
                 + (primary == null ? 0 : primary.getUnappliedBytes()));
-    context.loggedOutcomeMemory().setUsedBytes(state.getOutcomes().getLoggedBytes());
+    context.loggedOutcomeMemory().recordUsage(state.getOutcomes(), loop.nanoTime());
     engineWriter.recordBacklog();
   }
 

@@ -58,8 +58,7 @@ final class WriteAdmission {
     long unappliedBytes = commits.getUnappliedBytes();
     return (isBulk && unappliedBytes > MAX_UNAPPLIED_BYTES)
         // Refusing a PREPARE would not limit the outcomes, since its fence is one too.
-        || context.state().getOutcomes().getLoggedBytes()
-            > context.loggedOutcomeMemory().getLimitBytes(1)
+        || context.loggedOutcomeMemory().isFull()
         || context.state().getVersions().getMemoryBytes() + unappliedBytes
             > context.historyMemory().getLimitBytes(isBulk ? 1 : 2);
   }

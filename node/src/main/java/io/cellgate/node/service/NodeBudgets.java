@@ -15,6 +15,7 @@ import io.cellgate.replication.consensus.RateLimiter;
  * @param waitingReads reads that wait for a position or for an outcome
  * @param commitOutcomes the outcomes and outputs of recent single-shard commits
  * @param loggedOutcomes the outcomes of cross-shard commits, and fences; above it, writes wait
+ * @param recentLoggedOutcomes those of them that are not overdue for collection
  * @param probeVisits the transactions that recent deadlock probes have visited
  * @param snapshotOverlays the versions that retained snapshots keep in memory
  * @param unflushedLog applied entries that a restart would replay; above it, engines are flushed
@@ -37,6 +38,7 @@ public record NodeBudgets(
     MemoryBudget waitingReads,
     MemoryBudget commitOutcomes,
     MemoryBudget loggedOutcomes,
+    MemoryBudget recentLoggedOutcomes,
     MemoryBudget probeVisits,
     MemoryBudget snapshotOverlays,
     MemoryBudget unflushedLog,
@@ -72,6 +74,7 @@ public record NodeBudgets(
   /** Returns budgets whose memory is in proportion to {@code memoryBytes}. */
   public static NodeBudgets create(long memoryBytes, long nanoTime) {
     MemoryBudget preparedWrites = new MemoryBudget(memoryBytes + memoryBytes / 4);
+    long outcomeBytes = Math.max(memoryBytes, MIN_SMALL_OBJECT_BYTES);
     return new NodeBudgets(
         new MemoryBudget(memoryBytes),
         new MemoryBudget(memoryBytes / 2),
@@ -81,7 +84,8 @@ public record NodeBudgets(
         new MemoryBudget(memoryBytes),
         new MemoryBudget(Math.max(memoryBytes, MIN_SMALL_OBJECT_BYTES)),
         new MemoryBudget(Math.max(memoryBytes / 2, MIN_SMALL_OBJECT_BYTES)),
-        new MemoryBudget(Math.max(memoryBytes, MIN_SMALL_OBJECT_BYTES)),
+        new MemoryBudget(outcomeBytes + outcomeBytes / 2),
+        new MemoryBudget(outcomeBytes),
         new MemoryBudget(Math.max(memoryBytes / 4, MIN_PROBE_VISIT_BYTES)),
         new MemoryBudget(memoryBytes),
         new MemoryBudget(MAX_UNFLUSHED_LOG_BYTES),

@@ -15,7 +15,7 @@ public record NodeContext(
     ReplicatedLog log,
     ShardState state,
     MemoryBudget.Account historyMemory,
-    MemoryBudget.Account loggedOutcomeMemory,
+    LoggedOutcomeMemory loggedOutcomeMemory,
     MemoryBudget.Account probeVisitMemory,
     GrowthLimit transactionGrowth,
     ProgramRunner programs,

@@ -21,9 +21,6 @@ public final class OutcomeTable {
   /** The heap of a single-shard outcome, beyond its output. */
   private static final int OVERHEAD_BYTES = 128;
 
-  /** An estimate of the heap of a cross-shard outcome, in a cluster of 256 shards. */
-  private static final int LOGGED_OUTCOME_BYTES = 192;
-
   /** Cross-shard outcomes and fences. Replicated state, which only a log entry deletes. */
   private final Map<TransactionId, LoggedOutcome> logged = new LinkedHashMap<>();
 
@@ -31,6 +28,7 @@ public final class OutcomeTable {
   private final LinkedHashMap<TransactionId, Outcome> singleShard = new LinkedHashMap<>();
 
   private long singleShardBytes;
+  private long addedLoggedCount;
   private long watermark;
 
   /** Every single-shard commit above this position is in {@link #singleShard}. */
@@ -63,8 +61,9 @@ public final class OutcomeTable {
     return logged.values();
   }
 
-  public long getLoggedBytes() {
-    return (long) logged.size() * LOGGED_OUTCOME_BYTES;
+  /** Returns how many of them were added since this table was opened. */
+  public long getAddedLoggedCount() {
+    return addedLoggedCount;
   }
 
   void addSingleShard(TransactionId id, long position, byte[] output) {
@@ -99,6 +98,7 @@ public final class OutcomeTable {
   Write addLogged(TransactionId id, long commitPosition, List<Integer> participants) {
     LoggedOutcome outcome = LoggedOutcome.create(id, commitPosition, participants);
     logged.put(id, outcome);
+    addedLoggedCount++;
     return new Write(MetadataKey.OUTCOME.getKey(id), outcome.encode());
   }
 

@@ -28,6 +28,7 @@ final class AllocationScenarioTest extends Scenario {
   private static final int VALUES_PER_BUDGET =
       BUDGET_BYTES / (CounterProgram.LARGE_VALUE_BYTES / 5);
   private static final int OUTCOMES_PER_BUDGET = BUDGET_BYTES / 192;
+  private static final int MAX_OUTCOME_COUNT = OUTCOMES_PER_BUDGET * 3 / 2;
   private static final int CLIENT_COUNT = 50;
 
   AllocationScenarioTest() {
@@ -105,21 +106,40 @@ final class AllocationScenarioTest extends Scenario {
     for (int count = 0;
         count < 2 * OUTCOMES_PER_BUDGET && !results.contains("error 9002");
         count += CLIENT_COUNT) {
-      results = incrementOnBothShards();
+      results = incrementOnBothShards(CLIENT_COUNT);
       runForMillis(200);
     }
 
     assertThat(getReplica(0, 0).findStatus().outcomeCount())
-        .isBetween(OUTCOMES_PER_BUDGET, OUTCOMES_PER_BUDGET + CLIENT_COUNT);
+        .isBetween(MAX_OUTCOME_COUNT, MAX_OUTCOME_COUNT + CLIENT_COUNT);
     assertThat(results).containsOnly("error 9002");
     heal();
     runForMillis(15_000);
-    assertThat(incrementOnBothShards()).containsOnly(ScriptedTransaction.COMMITTED);
+    assertThat(incrementOnBothShards(CLIENT_COUNT)).containsOnly(ScriptedTransaction.COMMITTED);
   }
 
-  private List<String> incrementOnBothShards() {
+  @Test
+  @OneReplicaPerNode
+  void outcomesThatALostShardPinsLeaveRoomForWrites() {
+    HostedReplica primary = getReplica(0, 0);
+    for (int round = 0;
+        round < 40 && primary.findStatus().outcomeCount() <= OUTCOMES_PER_BUDGET;
+        round++) {
+      incrementOnBothShards(OUTCOMES_PER_BUDGET / 20);
+    }
+    assertThat(incrementOnBothShards(1)).containsOnly("error 9002");
+    cluster.getNodes(1).forEach(node -> addFault(node.pause()));
+    runForMillis(30_000);
+
+    assertThat(primary.findStatus().outcomeCount()).isGreaterThan(OUTCOMES_PER_BUDGET);
+    ScriptedTransaction writer = beginTransaction();
+    assertThat(writer.run(INCREMENT, OUTCOMES_PER_BUDGET, 0)).isEqualTo("0");
+    assertThat(writer.commit()).isEqualTo(ScriptedTransaction.COMMITTED);
+  }
+
+  private List<String> incrementOnBothShards(int clientCount) {
     List<ScriptedTransaction> writers =
-        IntStream.range(0, CLIENT_COUNT)
+        IntStream.range(0, clientCount)
             .mapToObj(key -> beginTransaction().start(INCREMENT, key, 0, 1))
             .toList();
     for (ScriptedTransaction writer : writers) {
