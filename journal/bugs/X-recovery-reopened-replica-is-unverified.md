@@ -14,3 +14,5 @@ and a rebuild clears it before it discards the log.
 The test had skipped the election for nodes with several replicas. It now requires it.
 
 **Cost.** None.
+
+A second model read the two changed tests, `MediaErrorElectionIT` and F84's former expected failure. Both only gained requirements.
