@@ -293,6 +293,55 @@ class OpenDifferenceIT {
     checkAgreement("UPDATE documents SET body = JSON_EXTRACT(body, '$.missing')");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "W9: the result is empty, where MySQL's index lookup compares as times",
+      withExceptions = AssertionFailedError.class)
+  void negatedInequalityOfIndexedTimeAndVariableAgrees() {
+    checkAgreement("SELECT id FROM shifts WHERE NOT starts <> @starts");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "W9: the result is empty, where MySQL's index lookup compares as times",
+      withExceptions = AssertionFailedError.class)
+  void optionalEqualityOfIndexedTimeAndVariableAgrees() {
+    checkAgreement("SELECT id FROM shifts WHERE starts = @starts OR @starts IS NULL");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "W9: row 1 is found, where MySQL's range starts at the rounded parameter",
+      withExceptions = AssertionFailedError.class)
+  void rangeFromMalformedIntegerParameterAgrees() {
+    checkAgreement("SELECT id FROM shifts FORCE INDEX (PRIMARY) WHERE id >= ? with STRING:1.5x");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "W8: the result is 10, where MySQL takes the choice for a TIME and gives 100000",
+      withExceptions = AssertionFailedError.class)
+  void choiceOfTimeAndStringParameterAsIntegerAgrees() {
+    checkAgreement(
+        "SELECT CAST(IF(id, starts, ?) AS SIGNED) FROM shifts WHERE id = 1 with STRING:2.5");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "W8: the result is 1, where MySQL reads the parameter's fraction and gives 0",
+      withExceptions = AssertionFailedError.class)
+  void malformedParameterBesideDecimalBoundAgrees() {
+    checkAgreement("SELECT id BETWEEN ? AND 2.7 FROM shifts WHERE id = 2 with STRING:2.5x");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "W8: the result is 0.3333, where MySQL keeps all digits of the quotient",
+      withExceptions = AssertionFailedError.class)
+  void quotientBesideTextAsDoubleAgrees() {
+    checkAgreement("SELECT CAST(IF(id, id / 3, 'a') AS DOUBLE) FROM shifts WHERE id = 1");
+  }
+
   private void checkAgreement(String statement) {
     String expected = ValuesIT.runStatement(mysql, statement);
     assertThat(ValuesIT.runStatement(cellgate, statement)).isEqualTo(expected);

@@ -98,7 +98,6 @@ class ValuesIT {
         "EXTRACT(HOUR FROM ?) with STRING:12:30:45",
         "COALESCE(?, day, ?) FROM t with TIME:PT1H; STRING:abc",
         "? IN (document, id) FROM t with STRING:[1]",
-        "? / 3 with STRING:1.5x",
         "stock <= ? FROM t with STRING:-1x",
         "id = ? FROM t with STRING:9223372036854775808x",
         "1 + MAX(CASE WHEN id THEN ? END) FROM t with STRING:1.5",

@@ -151,6 +151,10 @@ final class ArithmeticBinder {
         && Coercions.isMalformedParameter(operand)) {
       return toOperand(operator, operand.getOperands().getFirst());
     }
+    if (operator == Operator.DIVIDE && IntegerKeys.isMalformedInteger(operand)) {
+      // A division also reads the fraction and the exponent of such text.
+      return coercions.convert(operand.getOperands().getFirst(), SqlType.ofDecimal(0));
+    }
     return operator == Operator.INTEGER_DIVIDE
             && operand.type().getFamily().isStringOrBytes()
             && !Coercions.isHexadecimal(operand)

@@ -310,16 +310,29 @@ public final class Binder {
         && call.operator() == Operator.UNIX_TIMESTAMP) {
       // As an integer, it is its whole seconds.
       operand = arithmetic.bindRounding(Operator.FLOOR, operand, Constant.of(0L));
-    } else if (type.kind() == TypeKind.BIGINT
-        && operand.type().getFamily() == TypeFamily.FLOATING_POINT
+    } else if (castsEachBranch(operand.type(), type)
         && operand instanceof Call call
         && call.operator() == Operator.CASE) {
-      // A DECIMAL branch rounds half away from zero, and a DOUBLE one to even.
       return Coercions.mapBranches(call, type, branch -> Call.of(Operator.CAST, type, branch));
+    } else if (type.getFamily().isNumber()
+        && type.kind() != TypeKind.BIGINT
+        && Coercions.hasTemporalOrEnumBranch(operand)) {
+      // Only a cast to an integer reads the text of such a branch.
+      operand = coercions.convert(operand, type.kind() == TypeKind.DECIMAL ? type : SqlType.DOUBLE);
     } else if (type.getFamily().isNumber()
         && (operand.type().kind() == TypeKind.ENUM || Coercions.isHexadecimal(operand))) {
       operand = coercions.toNumber(operand);
     }
     return Call.of(Operator.CAST, type, operand);
+  }
+
+  /**
+   * In a CASE of type {@code source}, a DATE branch gets no digits of a time. A DECIMAL branch
+   * rounds half away from zero, and a DOUBLE one to even.
+   */
+  private static boolean castsEachBranch(SqlType source, SqlType target) {
+    return source.kind() == TypeKind.DATETIME
+        ? target.getFamily().isNumber()
+        : source.getFamily() == TypeFamily.FLOATING_POINT && target.kind() == TypeKind.BIGINT;
   }
 }

@@ -100,11 +100,7 @@ final class Coercions {
     List<BoundExpression> operands = new ArrayList<>(call.operands());
     for (int index = 0; index < operands.size(); index++) {
       if (Logic.isBranch(call, index)) {
-        BoundExpression branch = operands.get(index);
-        boolean isConverted =
-            branch instanceof Call wrapper && wrapper.operator() == Operator.BRANCH_CONVERT;
-        operands.set(
-            index, conversion.apply(isConverted ? branch.getOperands().getFirst() : branch));
+        operands.set(index, conversion.apply(unwrapBranch(operands.get(index))));
       }
     }
     return new Call(Operator.CASE, type, operands);
@@ -127,6 +123,28 @@ final class Coercions {
         && call.operands().getFirst() instanceof Call inner
         && inner.operator() == Operator.CASE
         && inner.type().getFamily() == TypeFamily.STRING;
+  }
+
+  /** Returns whether {@code operand} is a string CASE with a date, time or ENUM branch. */
+  static boolean hasTemporalOrEnumBranch(BoundExpression operand) {
+    if (isCaseInAnotherCollation(operand)) {
+      return hasTemporalOrEnumBranch(operand.getOperands().getFirst());
+    }
+    return operand instanceof Call call
+        && call.operator() == Operator.CASE
+        && call.type().getFamily().isStringOrBytes()
+        && Logic.getBranches(call).stream()
+            .map(Coercions::unwrapBranch)
+            .anyMatch(branch ->
+                branch.type().getFamily().isTemporal()
+                    || branch.type().kind() == TypeKind.ENUM
+                    || hasTemporalOrEnumBranch(branch));
+  }
+
+  private static BoundExpression unwrapBranch(BoundExpression branch) {
+    return branch instanceof Call call && call.operator() == Operator.BRANCH_CONVERT
+        ? call.operands().getFirst()
+        : branch;
   }
 
   private static boolean hasDateBranch(BoundExpression operand) {

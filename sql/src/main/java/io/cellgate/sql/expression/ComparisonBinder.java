@@ -49,7 +49,7 @@ final class ComparisonBinder {
     List<BoundExpression> strings = coercions.toStrings(List.of(left, right));
     Call comparison = convertOperands(operator, strings.getFirst(), strings.getLast());
     BoundExpression text = isTimeLeft ? right : left;
-    if ((operator == Operator.EQUAL || operator == Operator.NOT_EQUAL)
+    if (operator == Operator.EQUAL
         && (isTimeLeft ? left : right) instanceof ColumnSlot column
         && text.isConstant()) {
       timeTextEqualities.put(comparison, new TimeTextEquality(column, text));

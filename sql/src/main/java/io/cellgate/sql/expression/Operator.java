@@ -152,7 +152,10 @@ public enum Operator {
   JSON_EXTRACT(propagateNull(JsonFunctions::extract)),
   JSON_UNQUOTE(propagateNull(JsonFunctions::unquote)),
   JSON_LENGTH(propagateNull(JsonFunctions::getLength)),
-  JSON_VALID(propagateNull(JsonFunctions::isValid));
+  JSON_VALID(propagateNull(JsonFunctions::isValid)),
+
+  /** The integer that an index lookup seeks. See {@link IntegerKeys#convertParameter}. */
+  INTEGER_KEY(propagateNull(IntegerKeys::computeKey));
 
   private final Evaluator evaluator;
 

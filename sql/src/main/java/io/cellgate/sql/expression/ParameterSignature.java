@@ -36,6 +36,11 @@ public final class ParameterSignature {
   /** A DOUBLE keeps every decimal number of this many digits. */
   private static final int DOUBLE_DIGITS = 15;
 
+  /** MySQL reads text with more integer digits as {@link #MAX_DECIMAL}. */
+  private static final int MAX_PARSED_INTEGER_DIGITS = 81;
+
+  private static final BigDecimal MAX_DECIMAL = new BigDecimal("9".repeat(SqlType.MAX_PRECISION));
+
   private final List<BoundExpression> slots;
   private final List<SqlType> describedTypes;
   private final List<Mode> modes;
@@ -115,6 +120,9 @@ public final class ParameterSignature {
         usesDerivedTypes &= acceptsYear(value);
       } else if (value != null && (mode != Mode.ACTUAL || isParsedBeforeAssignment(type, value))) {
         value = isText(value) ? parseText(type, value) : value;
+        if (isText(value) && type.getFamily().isExactNumber() && mode != Mode.INHERITED) {
+          value = saturateOverflowingText(value);
+        }
         if (value instanceof Number && type.getFamily().isTemporal() && mode != Mode.INHERITED) {
           Object number = requireNonNull(toValue(value));
           boolean isDate =
@@ -224,15 +232,10 @@ public final class ParameterSignature {
     return Long.valueOf(text);
   }
 
-  /**
-   * MySQL wraps the digits of such text around, so that -1 equals 2^64 - 1. Whether it reads a
-   * fraction or exponent depends on the operator.
-   */
+  /** MySQL wraps the digits of such text around, so that -1 equals 2^64 - 1. */
   private static void checkMalformedInteger(SqlType type, Object text) {
     BigDecimal prefix = Numbers.toDecimal(Conversions.truncateText(text));
-    if (prefix.compareTo(Numbers.MAX_SIGNED) > 0
-        || (type.unsigned() && prefix.signum() < 0)
-        || prefix.compareTo(Numbers.toDecimal(text)) != 0) {
+    if (prefix.compareTo(Numbers.MAX_SIGNED) > 0 || (type.unsigned() && prefix.signum() < 0)) {
       throw SqlError.unsupported(
           "the malformed parameter %s as a %s; add a CAST"
               .formatted(Assignment.quote(text), type.toSql()));
@@ -401,6 +404,14 @@ public final class ParameterSignature {
           Math.clamp(number.scale(), 0, SqlType.MAX_PRECISION), RoundingMode.DOWN);
     }
     return Double.isFinite(number.doubleValue()) ? (Object) number.doubleValue() : value;
+  }
+
+  /** After an overflow, MySQL ignores the rest of {@code text}, as in the UUID 550e8400-e29b-... */
+  private static Object saturateOverflowingText(Object text) {
+    BigDecimal prefix = Numbers.toDecimal(text);
+    return prefix.signum() != 0 && prefix.precision() - prefix.scale() > MAX_PARSED_INTEGER_DIGITS
+        ? MAX_DECIMAL.multiply(BigDecimal.valueOf(prefix.signum()))
+        : text;
   }
 
   private static boolean acceptsValue(SqlType type, Object value) {

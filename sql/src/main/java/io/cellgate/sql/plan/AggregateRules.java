@@ -38,8 +38,27 @@ final class AggregateRules {
   }
 
   private static boolean readsOuterTable(List<BoundExpression> groupKeys, FromClause from) {
+    int constantMask = findConstantTables(from);
     return Expressions.findColumnSlots(groupKeys.stream())
-        .anyMatch(slot -> from.getTables().get(from.findTableIndex(slot)).outer());
+        .map(from::findTableIndex)
+        .anyMatch(
+            index -> from.getTables().get(index).outer() && (constantMask & (1 << index)) == 0);
+  }
+
+  /** Returns a mask of the tables whose only row MySQL reads in advance, by a unique key. */
+  private static int findConstantTables(FromClause from) {
+    int constantMask = 0;
+    for (int index = 0; index < from.getTables().size(); index++) {
+      BoundTable table = from.getTables().get(index);
+      List<BoundExpression> conjuncts =
+          table.outer() ? from.getJoinConditions(index) : from.getFilters();
+      int knownMask = constantMask;
+      if (new FixedKeys(table, conjuncts, value -> (from.getTableMask(value) & ~knownMask) == 0)
+          .hasUniqueKey()) {
+        constantMask |= 1 << index;
+      }
+    }
+    return constantMask;
   }
 
   /**

@@ -81,13 +81,15 @@ final class FromClause {
     filters.addAll(Expressions.flattenOperands(condition, Operator.AND));
   }
 
-  /** Applies {@link TimeLookups}, as only a SELECT does. */
-  void convertTimeLookups() {
+  /** Applies {@link TimeLookups} and {@link IntegerLookups}, as only a SELECT does. */
+  void convertLookups() {
     for (int index = 0; index < tables.size(); index++) {
       BoundTable table = tables.get(index);
       timeLookups.convertConjuncts(filters, table, false);
       if (table.outer()) {
         timeLookups.convertConjuncts(joinConditions.get(index), table, true);
+      } else {
+        IntegerLookups.convertConjuncts(filters, table);
       }
     }
   }

@@ -72,7 +72,7 @@ final class SelectPlanner {
   }
 
   Plan createPlan() {
-    from.convertTimeLookups();
+    from.convertLookups();
     Operation.Query query = createQuery();
     Plan.Access access =
         query.inlineRows() != null

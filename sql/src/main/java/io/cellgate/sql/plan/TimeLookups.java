@@ -2,11 +2,7 @@ package io.cellgate.sql.plan;
 
 import io.cellgate.sql.expression.Binder;
 import io.cellgate.sql.expression.BoundExpression;
-import io.cellgate.sql.expression.Call;
-import io.cellgate.sql.expression.Operator;
 import io.cellgate.sql.expression.TimeTextEquality;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.Predicate;
@@ -23,26 +19,9 @@ final class TimeLookups {
   /** Records the candidates for a lookup among {@code conjuncts}, which {@code binder} bound. */
   void recordConjuncts(List<BoundExpression> conjuncts, Binder binder) {
     for (BoundExpression conjunct : conjuncts) {
-      recordCondition(conjunct, false, binder);
-    }
-  }
-
-  /** MySQL eliminates NOT and the constant alternatives of OR before it chooses a lookup. */
-  private void recordCondition(BoundExpression condition, boolean isNegated, Binder binder) {
-    if (!(condition instanceof Call call)) {
-      return;
-    }
-    TimeTextEquality equality = binder.findTimeTextEquality(call);
-    if (equality != null && isNegated == (call.operator() == Operator.NOT_EQUAL)) {
-      equalities.put(call, equality);
-    } else if (call.operator() == Operator.NOT) {
-      recordCondition(call.operands().getFirst(), !isNegated, binder);
-    } else if (call.operator() == Operator.AND || call.operator() == Operator.OR) {
-      List<BoundExpression> operands =
-          call.operands().stream().filter(operand -> !operand.isConstant()).toList();
-      boolean isConjunction = isNegated == (call.operator() == Operator.OR);
-      if (isConjunction || operands.size() == 1) {
-        operands.forEach(operand -> recordCondition(operand, isNegated, binder));
+      TimeTextEquality equality = binder.findTimeTextEquality(conjunct);
+      if (equality != null) {
+        equalities.put(conjunct, equality);
       }
     }
   }
@@ -55,76 +34,33 @@ final class TimeLookups {
       return;
     }
     List<BoundExpression> converted =
-        Stream.<BoundExpression>concat(
-                conjuncts.stream(),
-                conjuncts.stream()
-                    .flatMap(conjunct -> Expressions.findAll(conjunct, Call.class).stream())
-                    .flatMap(call -> Stream.ofNullable(equalities.get(call)))
-                    .map(equality -> equality.toTimeComparison(Operator.EQUAL)))
-            .toList();
+        conjuncts.stream().map(conjunct -> convertConjunct(conjunct, table::containsSlot)).toList();
     // MySQL reads a row with a constant unique key in advance, and then checks all conditions.
     // For the right side of a LEFT JOIN it prefers any unique key that needs no such lookup.
     boolean readsUniqueKey =
         isOuterJoin
-            ? fixesUniqueKey(table, conjuncts, value -> isIndependent(value, table))
-            : fixesUniqueKey(table, converted, BoundExpression::isConstant);
+            ? new FixedKeys(table, conjuncts, value -> isIndependent(value, table)).hasUniqueKey()
+            : new FixedKeys(table, converted, BoundExpression::isConstant).hasUniqueKey();
     if (readsUniqueKey) {
       return;
     }
     conjuncts.replaceAll(conjunct ->
         convertConjunct(
-            conjunct, slot -> table.containsSlot(slot) && hasLookup(table, slot, converted)));
+            conjunct,
+            slot ->
+                table.containsSlot(slot)
+                    && new FixedKeys(table, converted, value -> isIndependent(value, table))
+                        .hasLookup(slot)));
   }
 
   private BoundExpression convertConjunct(BoundExpression conjunct, Predicate<Integer> isLookup) {
     TimeTextEquality equality = equalities.get(conjunct);
-    if (!(conjunct instanceof Call call)) {
-      return conjunct;
-    }
-    if (equality != null) {
-      return isLookup.test(equality.column().slot())
-          ? equality.toTimeComparison(call.operator())
-          : call;
-    }
-    List<BoundExpression> operands = new ArrayList<>(call.operands());
-    operands.replaceAll(operand -> convertConjunct(operand, isLookup));
-    if (operands.equals(call.operands())) {
-      return call;
-    }
-    // A constant operand of AND or OR can decide the result for text that is no time.
-    operands.sort(Comparator.comparing(operand -> !operand.isConstant()));
-    return new Call(call.operator(), call.type(), operands);
-  }
-
-  /** Returns whether an index has the column {@code slot} directly after a fixed prefix. */
-  private static boolean hasLookup(BoundTable table, int slot, List<BoundExpression> conjuncts) {
-    Predicate<BoundExpression> isKnown = value -> isIndependent(value, table);
-    return table.indexes().stream()
-        .anyMatch(index -> {
-          int position = index.columns().indexOf(slot - table.firstSlot());
-          return position >= 0
-              && areFixed(table, index.columns().subList(0, position), conjuncts, isKnown);
-        });
+    return equality != null && isLookup.test(equality.column().slot())
+        ? equality.toTimeEquality()
+        : conjunct;
   }
 
   private static boolean isIndependent(BoundExpression value, BoundTable table) {
     return Expressions.findColumnSlots(Stream.of(value)).noneMatch(table::containsSlot);
-  }
-
-  private static boolean fixesUniqueKey(
-      BoundTable table, List<BoundExpression> conjuncts, Predicate<BoundExpression> isKnown) {
-    return table.indexes().stream()
-        .anyMatch(index -> index.unique() && areFixed(table, index.columns(), conjuncts, isKnown));
-  }
-
-  private static boolean areFixed(
-      BoundTable table,
-      List<Integer> columns,
-      List<BoundExpression> conjuncts,
-      Predicate<BoundExpression> isKnown) {
-    return columns.stream()
-        .map(column ->
-            new ColumnPredicates(table.firstSlot() + column, isKnown).findImpliedValues(conjuncts))
-        .allMatch(values -> values != null && values.size() == 1);
   }
 }
