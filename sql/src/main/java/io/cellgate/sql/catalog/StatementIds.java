@@ -60,15 +60,16 @@ public final class StatementIds {
     sequence.releaseValues(this, highestUsed);
   }
 
-  /** Notes that a shard refused a generated value from {@code firstId} on. */
+  /**
+   * Notes that a shard refused a generated value from {@code firstId} on. No value is released,
+   * since the transaction keeps the locks of the rows that were accepted.
+   */
   public void reportRefusal(long firstId) {
-    release(0);
     sequence.invalidate(firstId);
   }
 
-  /** Notes that {@link IdCounter#requireCheckedRange} refused the statement. */
+  /** Like {@link #reportRefusal}, for a refusal by {@link IdCounter#requireCheckedRange}. */
   public void reportUncheckedRange() {
-    release(0);
     sequence.invalidateCheck(checkPosition);
   }
 

@@ -5,9 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.runtime.Callback;
+import io.cellgate.sql.catalog.AutoIncrementAllocator;
 import io.cellgate.sql.program.PageLimits;
+import io.cellgate.sql.schema.TableDefinition;
+import java.util.List;
 import java.util.NavigableMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -114,6 +120,38 @@ class IdCounterTest {
     database.run("INSERT INTO t (buyer) VALUES (1)");
 
     assertThat(database.run("SELECT id FROM t ORDER BY id")).containsExactly("1", "2", "51");
+  }
+
+  @Test
+  void idsThatARestartedPrimaryRefusedAreNotReused() {
+    assertRefusedIdsAreNotReused(
+        table -> database.cluster.restartPrimary(Math.floorMod(table.id() + 1, SHARD_COUNT)));
+  }
+
+  @Test
+  void idsAboveTheFenceOfARefusedInsertAreNotReused() {
+    CompletableFuture<Long> claim = new CompletableFuture<>();
+    assertRefusedIdsAreNotReused(
+        table -> {
+            new AutoIncrementAllocator(database.catalogCache)
+                .beginStatement(database.cluster, database.loop, table)
+                .claim(List.of(2L), Callback.of(claim::complete, claim::completeExceptionally));
+ database.loop.runUntil(claim::isDone);
+});
+  }
+
+  /** The refused statement's transaction keeps the locks of the rows that shards accepted. */
+  private void assertRefusedIdsAreNotReused(Consumer<TableDefinition> causeRefusal) {
+    database.run("INSERT INTO t (buyer) VALUES (0)");
+    causeRefusal.accept(database.catalogCache.getCatalog().findTable("app", "t"));
+    String rows =
+        IntStream.rangeClosed(2, 20).mapToObj("(%d)"::formatted).collect(Collectors.joining(", "));
+    assertThatThrownBy(() -> database.run("INSERT INTO t (buyer) VALUES " + rows))
+        .isInstanceOfSatisfying(
+            DatabaseException.class, error -> assertThat(error.getCode()).isEqualTo(1869));
+    database.run("INSERT INTO t (buyer) VALUES (-1)");
+
+    assertThat(database.run("SELECT id FROM t WHERE buyer = -1")).containsExactly("21");
   }
 
   @Test

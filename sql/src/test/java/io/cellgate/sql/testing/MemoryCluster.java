@@ -81,6 +81,10 @@ public final class MemoryCluster implements Cluster {
         key -> shards.get(shard).write(key, Optional.ofNullable(entries.get(key)), writePosition));
   }
 
+  public void restartPrimary(int shard) {
+    shards.get(shard).processStartPosition = allocatePosition();
+  }
+
   public void raiseRecoveryEpoch(int shard) {
     shards.get(shard).recoveryEpoch++;
   }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** Every committed version of the keys of one shard. An empty version is a deletion. */
 final class MemoryShard {
   long recoveryEpoch;
+  long processStartPosition;
   private final NavigableMap<byte[], NavigableMap<Long, Optional<byte[]>>> versions =
       new TreeMap<>(KeyRange.KEY_ORDER);
 

@@ -100,6 +100,16 @@ final class MemoryView implements ShardView, LockingReader {
   }
 
   @Override
+  public long getProcessStartPosition() {
+    return shard.processStartPosition;
+  }
+
+  @Override
+  public long getClockPosition() {
+    return cluster.chooseCut(0);
+  }
+
+  @Override
   public LockingReader getLockingReader() {
     return this;
   }
