@@ -46,6 +46,12 @@ final class RollbackErrors {
    */
   private @Nullable DatabaseException unacknowledgedRollback;
 
+  /**
+   * Whether ROLLBACK TO was answered with OK after {@link #unacknowledgedRollback}, so that the
+   * client may assume that its transaction is open. False if that field is null.
+   */
+  private boolean isResumed;
+
   /** Whether the running statement has tried to commit, explicitly or implicitly. */
   private boolean hasAttemptedCommit;
 
@@ -66,6 +72,7 @@ final class RollbackErrors {
 
   void recordCommitAttempt() {
     hasAttemptedCommit = true;
+    isResumed = false;
   }
 
   void recordCommit(boolean hasWrites) {
@@ -113,6 +120,7 @@ final class RollbackErrors {
     lastRollback = wasOpen ? error : null;
     if (endsTransaction(statement) && !isFailedBegin) {
       unacknowledgedRollback = null;
+      isResumed = false;
     } else if (isReadWrite && unacknowledgedRollback == null) {
       unacknowledgedRollback = error;
     }
@@ -140,9 +148,34 @@ final class RollbackErrors {
     return unacknowledgedRollback != null;
   }
 
+  /** Notes a BEGIN. In a resumed transaction it is an implicit commit, which must fail. */
   void acknowledge() {
+    if (!isResumed) {
+      clearRollback();
+    }
+  }
+
+  void clearRollback() {
     unacknowledgedRollback = null;
     lastRollback = null;
+    isResumed = false;
+  }
+
+  /**
+   * Returns whether ROLLBACK TO succeeds although a rollback has removed all savepoints. After
+   * 1305, TypeORM would pool the connection without ROLLBACK, and its writes would stay refused.
+   */
+  boolean tryResumeTransaction() {
+    isResumed |=
+        isUnacknowledged() && !state.transaction.isOpen() && state.getSettings().isAutocommit;
+    return isResumed;
+  }
+
+  /** Refuses reads too, which would lack the transaction's snapshot and writes. */
+  void checkNotResumed() {
+    if (isResumed) {
+      checkCommit();
+    }
   }
 
   /** Also applies to an autocommit write, which may be a queued write of the failed transaction. */

@@ -419,7 +419,7 @@ public final class TransactionState {
 
   /** Ends the transaction at the client's request, and rolls back what is not committed. */
   void end() {
-    rollbacks.acknowledge();
+    rollbacks.clearRollback();
     clearTransaction();
   }
 
@@ -449,6 +449,9 @@ public final class TransactionState {
 
   void rollbackToSavepoint(String name) {
     checkNotLost();
+    if (rollbacks.tryResumeTransaction()) {
+      return;
+    }
     int id = savepoints.removeAfter(name);
     if (transaction != null) {
       transaction.rollbackTo(id == Savepoints.START ? savepoints.getStartId() : id);
@@ -471,6 +474,7 @@ public final class TransactionState {
 
   private void joinTransaction() {
     checkNotLost();
+    rollbacks.checkNotResumed();
     if (!isOpen() && !state.getSettings().isAutocommit) {
       begin(null);
     }

@@ -43,7 +43,6 @@ class QueuedStatementsTest extends SessionFixture {
   @Test
   void statementsThatEndNoTransactionKeepRefusal() throws SQLException {
     causeConflict();
-    assertFails(connection, "ROLLBACK TO SAVEPOINT nested", 1305);
     assertFails(connection, "RELEASE SAVEPOINT nested", 1305);
     execute(
         connection,
@@ -53,6 +52,8 @@ class QueuedStatementsTest extends SessionFixture {
         "UNLOCK TABLES",
         TOTAL,
         TOTAL + " FOR UPDATE");
+    assertFails(connection, INCREMENT, 1213);
+    execute(connection, "ROLLBACK TO SAVEPOINT nested");
     assertFails(connection, INCREMENT, 1213);
     assertFails(connection, "COMMIT", 1213);
   }

@@ -131,13 +131,12 @@ class IdCounterTest {
   @Test
   void idsAboveTheFenceOfARefusedInsertAreNotReused() {
     CompletableFuture<Long> claim = new CompletableFuture<>();
-    assertRefusedIdsAreNotReused(
-        table -> {
-            new AutoIncrementAllocator(database.catalogCache)
-                .beginStatement(database.cluster, database.loop, table)
-                .claim(List.of(2L), Callback.of(claim::complete, claim::completeExceptionally));
- database.loop.runUntil(claim::isDone);
-});
+    assertRefusedIdsAreNotReused(table -> {
+      new AutoIncrementAllocator(database.catalogCache)
+          .beginStatement(database.cluster, database.loop, table)
+          .claim(List.of(2L), Callback.of(claim::complete, claim::completeExceptionally));
+      database.loop.runUntil(claim::isDone);
+    });
   }
 
   /** The refused statement's transaction keeps the locks of the rows that shards accepted. */
