@@ -3,6 +3,7 @@ package io.cellgate.mysql;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.runtime.Callback;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes the commands of an authenticated connection and passes them to its handler. */
@@ -129,7 +130,9 @@ final class CommandDispatcher {
 
   private void fetchRows(PayloadReader reader) {
     fetchedCursor = statements.getBinding(readStatementId(reader)).getCursor();
-    fetchedCursor.fetchRows(reader.readInteger(Integer.BYTES));
+    fetchedCursor.fetchRows(
+        reader.readInteger(Integer.BYTES),
+        Callback.of(responses::endFetch, connection.getHandler()::failCommand));
   }
 
   private void appendLongData(PayloadReader reader) {

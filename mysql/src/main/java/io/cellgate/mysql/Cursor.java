@@ -27,6 +27,7 @@ final class Cursor {
   private int runningOperationCount;
   private long requestedRowCount;
   private boolean isFetching;
+  private Callback<Integer> fetchCallback = Callback.of(_ -> {}, _ -> {});
   private boolean isClosed;
   private @Nullable DatabaseException failure;
 
@@ -62,20 +63,25 @@ final class Cursor {
     }
   }
 
-  /** Follows the last row. Throws if the rows could not be stored. */
-  void finishResult() {
+  /**
+   * Follows the last row. Throws if the rows could not be stored.
+   *
+   * @param maxUnbudgetedBytes the size up to which the buffers need no reservation
+   */
+  void finishResult(int maxUnbudgetedBytes) {
     if (failure != null) {
       throw failure;
     }
-    if (!isClosed) {
-      long byteCount = (long) lastChunk.getBuffer().length + maxChunkBytes;
+    long byteCount = (long) lastChunk.getBuffer().length + maxChunkBytes;
+    if (!isClosed && byteCount > maxUnbudgetedBytes) {
       memoryBudget.reserve(byteCount);
       reservedBytes = byteCount;
     }
   }
 
-  /** Answers COM_STMT_FETCH with up to {@code rowCount} rows. */
-  void fetchRows(long rowCount) {
+  /** Sends up to {@code rowCount} rows. {@code callback} gets the cursor's {@link StatusFlags}. */
+  void fetchRows(long rowCount, Callback<Integer> callback) {
+    fetchCallback = callback;
     requestedRowCount = rowCount;
     isFetching = true;
     resumeFetch();
@@ -86,10 +92,10 @@ final class Cursor {
     while (isFetching && !isWaitingForFile() && connection.isWritable()) {
       if (failure != null) {
         close();
-        connection.getHandler().failCommand(failure);
+        fetchCallback.onFailure(failure);
       } else if (requestedRowCount == 0) {
         isFetching = false;
-        responses.endFetch(StatusFlags.CURSOR_EXISTS);
+        fetchCallback.onSuccess(StatusFlags.CURSOR_EXISTS);
         return;
       } else if (currentChunk.getRemaining() > 0) {
         sendRow(responses);
@@ -100,7 +106,7 @@ final class Cursor {
         currentChunk = new ByteReader(takeLastChunk());
       } else {
         close();
-        responses.endFetch(StatusFlags.LAST_ROW_SENT);
+        fetchCallback.onSuccess(StatusFlags.LAST_ROW_SENT);
       }
     }
   }

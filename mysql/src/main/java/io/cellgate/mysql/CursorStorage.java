@@ -40,7 +40,7 @@ public final class CursorStorage {
 
   DatabaseException createFullError() {
     return ProtocolError.TEMPORARY_FILE_FAILED.toException(
-        "Open cursors exceed the router's limit of %d bytes; stream the result without a cursor"
+        "Open cursors and stored results exceed the router's limit of %d bytes; stream the result without a cursor, before the transaction's first write"
             .formatted(capacityBytes));
   }
 }

@@ -65,6 +65,7 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
 
   private boolean isDumpProgram;
   private boolean isMariaDbCLibrary;
+  private boolean isConnectorJ;
   private Cancellable loginTimeout = Cancellable.NONE;
   private Cancellable readTimeout = Cancellable.NONE;
   private Cancellable writeTimeout = Cancellable.NONE;
@@ -86,7 +87,7 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
             sequence,
             new MemoryBudget(settings.outputBudget(), this::getBudgetOwner),
             new MemoryBudget(settings.bufferBudget(), this::getBudgetOwner));
-    this.responses = new ResponseWriter(this, packets);
+    this.responses = new ResponseWriter(this, packets, settings);
     this.authenticator = new Authenticator(this, packets, settings);
     this.dispatcher = new CommandDispatcher(this, responses, settings);
   }
@@ -286,6 +287,11 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
     return isDumpProgram;
   }
 
+  /** Returns whether the client calls itself MySQL Connector/J. */
+  public boolean isConnectorJ() {
+    return isConnectorJ;
+  }
+
   public boolean isMariaDbDumpProgram() {
     return isDumpProgram && isMariaDbCLibrary;
   }
@@ -300,6 +306,8 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
     String libraryName = attributes.getOrDefault(HandshakeResponse.LIBRARY_NAME, "");
     isMariaDbCLibrary = libraryName.equals("libmariadb");
     isDumpProgram = name.equals("mysqldump") || name.equals("mariadb-dump");
+    // COM_CHANGE_USER passes no attributes.
+    isConnectorJ |= !isDumpProgram && libraryName.equals("MySQL Connector/J");
   }
 
   /** Ends a command after its response. The first such response is the OK of a login. */
@@ -332,6 +340,7 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
   private void resumeOutput() {
     if (!isClosed) {
       dispatcher.resumeFetch();
+      responses.resumeStoredResult();
       getHandler().resumeOutput();
       processInput();
     }
@@ -359,6 +368,7 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
     inputMemory.releaseAll();
     decoder.releaseMemory();
     dispatcher.closeStatements();
+    responses.closeStoredResult();
     getHandler().close();
     packets.flush();
   }

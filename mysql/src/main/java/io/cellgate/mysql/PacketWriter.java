@@ -34,6 +34,11 @@ final class PacketWriter {
   /** What {@link #outputBudget} holds for {@link #buffer}. */
   private int reservedBytes;
 
+  /** Whether {@link #reserveResult} has covered the current packets, so that none is refused. */
+  private boolean isResultReserved;
+
+  private long reservedResultBytes;
+
   PacketWriter(
       Channel channel,
       PacketSequence sequence,
@@ -61,11 +66,39 @@ final class PacketWriter {
     int requiredBytes = completeLength + HEADER_LENGTH + maxLength;
     if (requiredBytes > Math.max(SMALL_BUFFER_BYTES, reservedBytes)) {
       int capacity = Math.max(requiredBytes, 2 * FLUSH_THRESHOLD_BYTES);
-      outputBudget.reserve(capacity - reservedBytes);
-      reservedBytes = capacity;
+      if (!isResultReserved) {
+        outputBudget.reserve(capacity - reservedBytes);
+        reservedBytes = capacity;
+      }
       getBuffer().capacity(capacity);
     }
     return beginPacket();
+  }
+
+  /**
+   * Reserves, until {@link #releaseResult}, the most that the rows of one result hold at once if
+   * they are written only while the channel is writable. Throws if the output budget refuses that.
+   */
+  void reserveResult(long totalPacketBytes, int maxPacketBytes) {
+    if (totalPacketBytes > SMALL_BUFFER_BYTES) {
+      // A flushed buffer is at least half full.
+      long queuedBytes =
+          2 * Math.min(totalPacketBytes, channel.config().getWriteBufferHighWaterMark());
+      long byteCount = queuedBytes + 2 * FLUSH_THRESHOLD_BYTES + maxPacketBytes;
+      outputBudget.reserve(byteCount);
+      reservedResultBytes = byteCount;
+    }
+    isResultReserved = true;
+  }
+
+  /** Idempotent. */
+  void releaseResult() {
+    isResultReserved = false;
+    if (reservedResultBytes > 0) {
+      flush();
+      releaseAfterWrite(outputBudget, reservedResultBytes);
+      reservedResultBytes = 0;
+    }
   }
 
   void endPacket() {
@@ -99,7 +132,7 @@ final class PacketWriter {
     if (buffer != null) {
       int capacity = buffer.capacity();
       sendBuffer(takeBuffer(buffer.writerIndex(completeLength)));
-      if (reservedBytes == 0 && hasQueuedOutput()) {
+      if (reservedBytes == 0 && reservedResultBytes == 0 && hasQueuedOutput()) {
         reserveQueuedBuffer(capacity);
       }
       releaseAfterWrite();
@@ -156,7 +189,7 @@ final class PacketWriter {
   }
 
   /** Writes complete in order, and fail when the channel closes. */
-  private void releaseAfterWrite(MemoryBudget budget, int byteCount) {
+  private void releaseAfterWrite(MemoryBudget budget, long byteCount) {
     var _ =
         channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> budget.release(byteCount));
   }

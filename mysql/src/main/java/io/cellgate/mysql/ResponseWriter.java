@@ -4,6 +4,7 @@ import static io.cellgate.mysql.WireFormat.writeLengthEncoded;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.runtime.Callback;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,7 @@ public final class ResponseWriter {
 
   private final MysqlConnection connection;
   private final PacketWriter packets;
+  private final ServerSettings settings;
   private @Nullable ClientCharacterSet characterSet;
   private boolean convertsResults = true;
   private boolean isBinary;
@@ -41,7 +43,10 @@ public final class ResponseWriter {
   /** Receives the rows of the current command instead of the client. */
   private @Nullable Cursor cursor;
 
-  ResponseWriter(MysqlConnection connection, PacketWriter packets) {
+  private @Nullable StoredResult storedResult;
+
+  ResponseWriter(MysqlConnection connection, PacketWriter packets, ServerSettings settings) {
+    this.settings = settings;
     this.connection = connection;
     this.packets = packets;
   }
@@ -71,6 +76,7 @@ public final class ResponseWriter {
       cursor.close();
       cursor = null;
     }
+    closeStoredResult();
     writeErrorPacket(error);
     connection.finishFailedCommand();
   }
@@ -81,15 +87,40 @@ public final class ResponseWriter {
   }
 
   public void beginResultSet(ResultColumns columns) {
+    beginResultSet(columns, false);
+  }
+
+  /** If {@code storesRows}, the client gets no packet before {@link #sendStoredRows}. */
+  public void beginResultSet(ResultColumns columns, boolean storesRows) {
     if (statement != null && statement.updateColumnCount(columns.getCount())) {
       commandFlags |= StatusFlags.METADATA_CHANGED;
     }
     if (statement != null && opensCursor) {
       cursor = statement.openCursor(connection, columns);
+    } else if (storesRows && !connection.isClosed()) {
+      cursor = new Cursor(connection, settings, columns);
+      storedResult = new StoredResult(connection, packets, cursor);
     } else {
-      writeColumnCount(columns);
-      writeColumns(columns);
+      writeResultHeader(columns);
     }
+  }
+
+  /**
+   * Sends the stored rows, if any, and runs {@code onSent}, which ends the result set. On an error
+   * it calls {@link CommandHandler#failCommand} instead, and neither if the connection closes.
+   */
+  public void sendStoredRows(Runnable onSent) {
+    if (storedResult == null) {
+      onSent.run();
+      return;
+    }
+    storedResult.sendRows(
+        Callback.of(
+            _ -> {
+              closeStoredResult();
+              onSent.run();
+            },
+            connection.getHandler()::failCommand));
   }
 
   /**
@@ -99,6 +130,9 @@ public final class ResponseWriter {
   public void writeRow(ResultColumns columns, byte[] row, int offset, int length) {
     if (cursor != null) {
       cursor.addRow(row, offset, length);
+      if (storedResult != null) {
+        storedResult.countRow(computeMaxPayloadLength(columns, length));
+      }
     } else if (characterSet == null || !characterSet.differsFromUtf8(row, offset, length)) {
       writeRowPacket(columns, row, offset, length);
     } else {
@@ -125,7 +159,7 @@ public final class ResponseWriter {
   public void endResultSet(long warningCount) {
     if (cursor != null) {
       try {
-        cursor.finishResult();
+        cursor.finishResult(0);
       } catch (DatabaseException e) {
         connection.getHandler().failCommand(e);
         return;
@@ -168,6 +202,26 @@ public final class ResponseWriter {
   /** Returns whether further rows would pile up in memory before a cursor's file. */
   boolean isWaitingForFile() {
     return cursor != null && cursor.isWaitingForFile();
+  }
+
+  /** Later rows go to the client. */
+  void writeResultHeader(ResultColumns columns) {
+    cursor = null;
+    writeColumnCount(columns);
+    writeColumns(columns);
+  }
+
+  void resumeStoredResult() {
+    if (storedResult != null) {
+      storedResult.resumeOutput();
+    }
+  }
+
+  void closeStoredResult() {
+    if (storedResult != null) {
+      storedResult.close();
+      storedResult = null;
+    }
   }
 
   void endFetch(int statusFlag) {
@@ -216,9 +270,12 @@ public final class ResponseWriter {
   }
 
   private void writeRowPacket(ResultColumns columns, byte[] row, int offset, int length) {
-    ByteBuf output =
-        packets.beginBudgetedPacket(length + MAX_VALUE_GROWTH_BYTES * columns.getCount());
+    ByteBuf output = packets.beginBudgetedPacket(computeMaxPayloadLength(columns, length));
     finishRowPacket(output, columns, row, offset, length);
+  }
+
+  private static int computeMaxPayloadLength(ResultColumns columns, int rowLength) {
+    return rowLength + MAX_VALUE_GROWTH_BYTES * columns.getCount();
   }
 
   private void finishRowPacket(

@@ -26,6 +26,7 @@ final class EchoHandler implements CommandHandler {
   /** What a prepared statement returns; null for an OK packet. */
   List<byte[]> rows;
 
+  boolean storesRows;
   long budgetOwner;
   int closeCount;
   private final ResponseWriter responses;
@@ -88,9 +89,9 @@ final class EchoHandler implements CommandHandler {
               responses.writeOk();
               return;
             }
-            responses.beginResultSet(COLUMNS);
+            responses.beginResultSet(COLUMNS, storesRows);
             rows.forEach(row -> responses.writeRow(COLUMNS, row, 0, row.length));
-            responses.endResultSet();
+            responses.sendStoredRows(responses::endResultSet);
           }
         },
         new StatementDescription(

@@ -406,8 +406,18 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
   private void beginResultSet() {
     if (!hasSentRows) {
       hasSentRows = true;
-      responder.beginResultSet(columns);
+      responder.beginResultSet(columns, needsStoredResult());
     }
+  }
+
+  /**
+   * After an error that follows a result's first packet, Connector/J with useLocalTransactionState
+   * skips COMMIT and ROLLBACK, which loses or repeats writes. It does not send that option.
+   */
+  private boolean needsStoredResult() {
+    return transaction.hasUncommittedWrites()
+        && state.connection.isConnectorJ()
+        && lastRowQuery == null;
   }
 
   private void sendError(DatabaseException error) {

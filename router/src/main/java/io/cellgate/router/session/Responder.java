@@ -117,12 +117,16 @@ public final class Responder {
     finishResponse(() -> responses.writeOk(affectedRows, lastInsertId, warningCount, info), next);
   }
 
-  void beginResultSet(ResultColumns columns) {
+  void beginResultSet(ResultColumns columns, boolean storesRows) {
     hasBegunResultSet = true;
-    responses.beginResultSet(columns);
+    responses.beginResultSet(columns, storesRows);
   }
 
   void endResultSet() {
+    responses.sendStoredRows(this::finishResultSet);
+  }
+
+  private void finishResultSet() {
     Runnable next = nextStatement;
     clearStatement();
     long warningCount = finishDiagnostics(-1);

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.runtime.Cancellable;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -246,6 +247,39 @@ class AccountFreshnessTest extends SessionFixture {
     failure.join();
     cluster.delaysCatalogReads = false;
     assertThat(queryRow(client, TOTAL + " FOR UPDATE")).isEqualTo("60");
+  }
+
+  /** A timeout that restarted after the wait would end after the KILL, which gives 1317. */
+  @Test
+  void timeoutIncludesWaitForAccounts() throws Exception {
+    int id = Integer.parseInt(queryRow(client, "SELECT CONNECTION_ID()"));
+    int batchCount = cluster.batchCount.get();
+    cluster.blocksBatches = true;
+    cluster.delaysCatalogReads = true;
+    cluster.missedNanos.addAndGet(PAUSE_NANOS);
+    CompletableFuture<Void> failure =
+        CompletableFuture.runAsync(
+            () -> assertFails(client, "SELECT /*+ MAX_EXECUTION_TIME(4000) */ * FROM stock", 3024),
+            Thread.ofPlatform()::start);
+    LoopState loop = server.getFirstState().loops.getFirst();
+    TestServer.waitUntil(
+        () ->
+            CompletableFuture.supplyAsync(
+                    () -> loop.sessions.get(id).getStatus().statementText() != null, loop.loop::execute)
+                .join());
+    Thread.sleep(2000);
+    assertThat(cluster.batchCount).hasValue(batchCount);
+    cluster.delaysCatalogReads = false;
+    TestServer.waitUntil(() -> cluster.batchCount.get() > batchCount || failure.isDone());
+
+    // One loop runs both timers in the order of their deadlines, however slow the machine is.
+    Runnable kill = () -> loop.sessions.get(id).kill(_ -> true, true, loop.loop.nanoTime());
+    Cancellable killTimer =
+        CompletableFuture.supplyAsync(
+                () -> loop.loop.schedule(SECONDS.toNanos(3), kill), loop.loop::execute)
+            .join();
+    failure.join();
+    CompletableFuture.runAsync(killTimer::cancel, loop.loop::execute).join();
   }
 
   private void executeDuringPause(String statement) throws SQLException {

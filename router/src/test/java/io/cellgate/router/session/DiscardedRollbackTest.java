@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A driver can discard the error that reports a rollback. The remainder must not commit. */
 class DiscardedRollbackTest extends SessionFixture {
@@ -25,6 +24,7 @@ class DiscardedRollbackTest extends SessionFixture {
   @EnumSource(names = {"CONFLICT", "NO_PRIMARY"})
   void commitFailsAfterErrorInClosedStream(ClusterError error) throws SQLException {
     createOffers();
+    connection = connectWithoutStoredResults();
     connection.setAutoCommit(false);
     execute(connection, INCREMENT);
     readFirstOffer(error);
@@ -33,19 +33,6 @@ class DiscardedRollbackTest extends SessionFixture {
     execute(connection, INCREMENT);
     connection.commit();
     assertThat(queryRow(connection, TOTAL)).isEqualTo("61");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "F59: with useLocalTransactionState, Connector/J sends no COMMIT after such an error",
-      withExceptions = AssertionError.class)
-  void commitFailsAfterErrorInClosedStreamWithLocalTransactionState() throws SQLException {
-    createOffers();
-    connection = server.connectWithOptions("mysql", "useLocalTransactionState=true");
-    connection.setAutoCommit(false);
-    execute(connection, INCREMENT);
-    readFirstOffer(ClusterError.NO_PRIMARY);
-    assertThatThrownBy(connection::commit).isInstanceOf(SQLException.class);
   }
 
   @Test
@@ -59,6 +46,7 @@ class DiscardedRollbackTest extends SessionFixture {
   @Test
   void rollbackAcknowledgesErrorInStream() throws SQLException {
     createOffers();
+    connection = connectWithoutStoredResults();
     execute(connection, "BEGIN", INCREMENT);
     readFirstOffer(ClusterError.CONFLICT);
     execute(connection, "ROLLBACK", "BEGIN", INCREMENT, "COMMIT");
@@ -152,6 +140,11 @@ class DiscardedRollbackTest extends SessionFixture {
     cluster.catalogFailure = null;
     execute(connection, "COMMIT");
     assertThat(queryRow(connection, TOTAL)).isEqualTo("61");
+  }
+
+  /** The router cannot identify this driver, so it streams results even after a write. */
+  private Connection connectWithoutStoredResults() throws SQLException {
+    return server.connectWithOptions("mysql", "connectionAttributes=none");
   }
 
   /** Every shard gets several pages of rows. */
