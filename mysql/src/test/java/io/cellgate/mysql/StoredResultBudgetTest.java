@@ -77,7 +77,10 @@ class StoredResultBudgetTest {
   }
 
   private void pauseOutputAtNextFlush() {
-    client.channel.pipeline().addFirst(
+    client
+        .channel
+        .pipeline()
+        .addFirst(
             new ChannelOutboundHandlerAdapter() {
               @Override
               public void flush(ChannelHandlerContext context) {

@@ -262,11 +262,10 @@ class AccountFreshnessTest extends SessionFixture {
             () -> assertFails(client, "SELECT /*+ MAX_EXECUTION_TIME(4000) */ * FROM stock", 3024),
             Thread.ofPlatform()::start);
     LoopState loop = server.getFirstState().loops.getFirst();
-    TestServer.waitUntil(
-        () ->
-            CompletableFuture.supplyAsync(
-                    () -> loop.sessions.get(id).getStatus().statementText() != null, loop.loop::execute)
-                .join());
+    TestServer.waitUntil(() ->
+        CompletableFuture.supplyAsync(
+                () -> loop.sessions.get(id).getStatus().statementText() != null, loop.loop::execute)
+            .join());
     Thread.sleep(2000);
     assertThat(cluster.batchCount).hasValue(batchCount);
     cluster.delaysCatalogReads = false;

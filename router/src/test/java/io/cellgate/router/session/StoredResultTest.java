@@ -26,9 +26,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** With useLocalTransactionState, an error after rows makes Connector/J skip COMMIT and ROLLBACK. */
+/**
+ * With useLocalTransactionState, an error after rows makes Connector/J skip COMMIT and ROLLBACK.
+ */
 class StoredResultTest extends SessionFixture {
-  private static final String OFFERS = "SELECT id, description, description FROM offers ORDER BY id";
+  private static final String OFFERS =
+      "SELECT id, description, description FROM offers ORDER BY id";
 
   /** Every shard gets several pages of rows, and {@link #OFFERS} exceeds the socket buffers. */
   @BeforeEach
