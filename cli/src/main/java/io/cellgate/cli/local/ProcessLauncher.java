@@ -167,6 +167,12 @@ public final class ProcessLauncher {
       // Signals to the caller's process group, such as Ctrl-C, must not reach a permanent cluster.
       builder.command().addFirst(SETSID.toString());
     }
+    builder
+        .environment()
+        .merge(
+            "CELLGATE_JAVA_OPTIONS",
+            UnlockedProcesses.formatClusterIdOption(config),
+            (options, option) -> options + " " + option);
     if (!process.isRouter()) {
       // bin/cellgate sizes the JVM by it, and would otherwise start another JVM to find it.
       builder

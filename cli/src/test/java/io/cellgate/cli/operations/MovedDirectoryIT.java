@@ -1,9 +1,14 @@
 package io.cellgate.cli.operations;
 
+import static io.cellgate.cli.harness.Waiting.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.cli.harness.CommandResult;
 import io.cellgate.cli.harness.TestCluster;
+import io.cellgate.cli.local.ProcessLauncher;
+import io.cellgate.server.config.DataDirectory;
 import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,6 +34,57 @@ class MovedDirectoryIT {
       } finally {
         process.destroyForcibly();
       }
+    }
+  }
+
+  @Test
+  void downSkipsProcessOfAnotherClusterWithTheSameFileAndPorts() throws IOException {
+    try (TestCluster cluster = TestCluster.start(1)) {
+      String id = "router-a-0";
+      Path file = cluster.getConfig().getFile();
+      String original = Files.readString(file);
+      String clusterId = cluster.getConfig().getSettings().formatClusterId();
+      try {
+        Files.writeString(file, original.replace(clusterId, "1".repeat(clusterId.length())));
+        assertThat(runDownWithoutDirectory(cluster, id).requireSuccess())
+            .contains("Processes stopped: 0.");
+      } finally {
+        Files.writeString(file, original);
+      }
+      assertThat(cluster.getLauncher().findPids(List.of(id))).containsKey(id);
+    }
+  }
+
+  @Test
+  void downReportsProcessWithoutClusterIdAndSendsNoSignal() throws IOException {
+    try (TestCluster cluster = TestCluster.start(1)) {
+      String id = "router-a-0";
+      cluster.kill(id);
+      String file = cluster.getConfig().getFile().toString();
+      Process process =
+          ProcessLauncher.createCommand("router", "--config", file, "--id", id)
+              .redirectErrorStream(true)
+              .redirectOutput(Redirect.DISCARD)
+              .start();
+      try {
+        waitUntil("the router listens", new DataDirectory(cluster.getConfig(), id)::isListening);
+        assertThat(runDownWithoutDirectory(cluster, id).requireFailure())
+            .contains("pid " + process.pid() + " still runs as " + id);
+        assertThat(process.isAlive()).isTrue();
+      } finally {
+        process.destroyForcibly();
+      }
+    }
+  }
+
+  private static CommandResult runDownWithoutDirectory(TestCluster cluster, String id)
+      throws IOException {
+    Path directory = cluster.getProcessDirectory(id);
+    Path movedDirectory = Files.move(directory, directory.resolveSibling("moved"));
+    try {
+      return cluster.runCommand("cluster", "down", "--id", id);
+    } finally {
+      Files.move(movedDirectory, directory);
     }
   }
 }
