@@ -13,8 +13,9 @@ gets more from a reserve of an eighth, and all accounts without rights together 
 | Small responses that the kernel has not taken | Connection buffers | After each flush | The connection is closed |
 | Buffers of an open cursor | Command memory | When its result is complete; until then, one chunk and one row | 9002 or 1226 |
 | Tokens, syntax trees, plans, rows of an INSERT | Query memory: heap / 3, shared | Estimated before parsing | 9002 or 3170 |
+| [Replies over 64 KiB](bugs/F117-arriving-replies-end-router.md) that are arriving on SQL threads | Heap / 16 or one reply; heap / 32 more for replies up to heap / 512 | From the frame's header until its callback returns | The connection to the node stops reading |
 | Pages | Query memory, and 256 MiB for a statement | On arrival; a batch is at most a quarter of that, or one page | 9002 or 3170 |
-| Sorted rows, groups, distinct keys, encoded requests | The same | As they grow, in steps of heap / 480,000, from 2 to 16 KiB | 9002 or 3170 |
+| Sorted rows, groups, distinct keys, keys in a merge, encoded requests | The same | As they grow, in steps of heap / 480,000, from 2 to 16 KiB | 9002 or 3170 |
 | The small payload of a running statement | Query memory | Twice its size, before parsing | 9002 |
 | Values and collation keys that a step computes | Query memory, and 96 MiB of values for a step | Before a string function or a key allocates; copies just after. In steps of 1 MiB | 9002 or 3170 |
 | Output buffers of rows, over 16 KiB | Heap / 4 of direct memory, shared | Before encoding, until written | 9002 or 1226 |
@@ -50,6 +51,7 @@ only from a heap of about 3 GiB. Each fits by itself at any heap.
 | The catalog | 4,096 tables of 128 KiB: 512 MiB encoded, and more decoded | Only an admin's DDL grows it, and a router cannot serve without it. The heap must cover it |
 | Other generations of the catalog, in long snapshots and running statements | Their maps, and the tables that differ from the catalog cached when they were read | The same. Unchanged tables are shared |
 | Values below the step of 1 MiB | 1 MiB and one copied value for a thread, during one step | A value over that size has itself been charged |
-| The reply to a request to one shard | One message for each connection to a node, until its callback has charged or written it | Bytes of a shared connection cannot be refused singly. Many threads that all read rows of 16 MiB from many nodes were not tried |
+| Replies up to 64 KiB, and the first bytes of a waiting reply | One read for each connection to a node | Small replies must not wait for large ones of other connections |
+| Copies of one row, while a sort, a merge or a group decodes or encodes it | About three times the row and its keys for a thread, during one step | Most are made in the callback of a reply, which still holds its reservation, so few threads make them at once. Tried with four threads |
 | HTTP connections | 64, each with a request line of 4 KiB and headers of 8 KiB | Under 1 MiB |
 | Requests that a node has not read | The largest message and 32 MiB for each connection to a node; large ones wait, and get 9002 after 5 s | Query memory bounds them while their statements run, but not after those have ended. Not tried |

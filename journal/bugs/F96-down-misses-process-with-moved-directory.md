@@ -9,6 +9,8 @@ Found by a model tester of the operator's commands. After a running node's direc
 **Fix.** `cluster down` then looks for processes whose command line has a selected id and this topology file, and kills them. It requires that the process's port is open,
 since an earlier cluster at the same path has the same command line. It sends no SIGTERM, because an orderly stop could write into whatever now has the directory's path.
 
+That also killed the processes of another cluster, until [F116](F116-down-kills-another-cluster.md) required the cluster id.
+
 **Rejected.** A second lock file beside the directory moves with the whole `DATA_DIR`. A process that stops when its lock file is gone does not notice that while it is paused, and adds a way for healthy nodes to stop.
 
 **Not covered.** A process without a lock file that was started by hand with `--data-dir`, a relative `--config` or the form `--id=ID`, or that `replace-node` has given another host.

@@ -41,6 +41,13 @@ class MovedDirectoryIT {
   void downSkipsProcessOfAnotherClusterWithTheSameFileAndPorts() throws IOException {
     try (TestCluster cluster = TestCluster.start(1)) {
       String id = "router-a-0";
+      // The lock files of the other processes would reveal their cluster.
+      cluster
+          .getLauncher()
+          .killProcesses(
+              cluster.getConfig().getProcessIds().stream()
+                  .filter(other -> !other.equals(id))
+                  .toList());
       Path file = cluster.getConfig().getFile();
       String original = Files.readString(file);
       String clusterId = cluster.getConfig().getSettings().formatClusterId();

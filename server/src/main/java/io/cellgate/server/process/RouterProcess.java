@@ -65,8 +65,9 @@ public final class RouterProcess {
     ResultStore results = new ResultStore(config.getTopology().getShardCount(), cacheBytes);
     List<SqlLoop> sqlLoops = new ArrayList<>();
     List<ClusterClient> clients = new ArrayList<>();
+    var networkFactory = NettyNetwork.createFactoryWithReplyLimit(context.credentials());
     for (NettyEventLoop loop : loops.getLoops()) {
-      NettyNetwork network = new NettyNetwork(loop, context.credentials());
+      NettyNetwork network = networkFactory.apply(loop);
       networks.put(loop, network);
       Network endpoint =
           new Multiplexer(loop, network, config.getTopology()::getProcessId).openEndpoint(id);

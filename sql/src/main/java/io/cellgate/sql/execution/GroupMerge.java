@@ -61,6 +61,7 @@ final class GroupMerge implements RowSource {
             return projected;
           });
       if (row != null) {
+        countMemory();
         return row;
       }
     }
@@ -122,7 +123,8 @@ final class GroupMerge implements RowSource {
   }
 
   private void countMemory() {
-    memory.addBytes(groups.getRetainedBytes() - countedBytes);
-    countedBytes = groups.getRetainedBytes();
+    long retainedBytes = groups.getRetainedBytes() + scratch.getBuffer().length;
+    memory.addBytes(retainedBytes - countedBytes);
+    countedBytes = retainedBytes;
   }
 }

@@ -161,7 +161,7 @@ final class QueryCursor {
 
   private RowSource combineShards(boolean sorted) {
     return sorted && streams.size() > 1
-        ? new SortedMerge(streams)
+        ? new SortedMerge(streams, execution.memory)
         : new ShardConcatenation(streams);
   }
 

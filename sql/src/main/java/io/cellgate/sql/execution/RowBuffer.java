@@ -4,10 +4,15 @@ import io.cellgate.core.codec.ByteReader;
 import io.cellgate.sql.program.EncodedRow;
 import org.jspecify.annotations.Nullable;
 
-/** Serialized {@link EncodedRow}s, which count as query memory until the last one is read. */
+/**
+ * Serialized {@link EncodedRow}s, which count as query memory until the poll after the last one.
+ */
 final class RowBuffer implements RowSource {
-  private final ByteReader reader;
   private final QueryMemory memory;
+  private ByteReader reader;
+
+  /** The size of the buffer if the previous row was the last, since that row retains it. */
+  private long previousRowBytes;
 
   RowBuffer(byte[] rows, QueryMemory memory) {
     this(rows, rows.length, memory);
@@ -21,18 +26,22 @@ final class RowBuffer implements RowSource {
 
   @Override
   public @Nullable EncodedRow pollRow() {
+    releasePreviousRow();
     if (isFinished()) {
       return null;
     }
     EncodedRow row = EncodedRow.readFrom(reader);
     if (isFinished()) {
-      memory.addBytes(-reader.getBuffer().length);
+      previousRowBytes = reader.getBuffer().length;
+      // A sort references its finished runs until the statement ends.
+      reader = new ByteReader(new byte[0]);
     }
     return row;
   }
 
-  int getSize() {
-    return reader.getBuffer().length;
+  void releasePreviousRow() {
+    memory.addBytes(-previousRowBytes);
+    previousRowBytes = 0;
   }
 
   @Override

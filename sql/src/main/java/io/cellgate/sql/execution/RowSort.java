@@ -38,7 +38,7 @@ final class RowSort implements RowSource {
         return null;
       }
       finishRun();
-      output = new SortedMerge(runs);
+      output = new SortedMerge(runs, memory);
     }
     return output.pollRow();
   }

@@ -27,8 +27,8 @@ final class ShardStream implements RowSource {
   /** Whether the consumer may need a row of this shard before it can go on. */
   private boolean isRowNeeded = true;
 
-  /** The size of the page that the last row ended. A merge keeps it until it polls again. */
-  private int consumedPageBytes;
+  /** The page that the last row ended. A merge keeps it until it polls again. */
+  private @Nullable RowBuffer consumedPage;
 
   ShardStream(ShardRequest firstRequest, int defaultPageBytes, QueryMemory memory) {
     this.shard = firstRequest.shard();
@@ -82,8 +82,10 @@ final class ShardStream implements RowSource {
 
   @Override
   public @Nullable EncodedRow pollRow() {
-    memory.addBytes(-consumedPageBytes);
-    consumedPageBytes = 0;
+    if (consumedPage != null) {
+      consumedPage.releasePreviousRow();
+      consumedPage = null;
+    }
     RowBuffer page = pages.peekFirst();
     if (page == null) {
       isRowNeeded = true;
@@ -91,8 +93,7 @@ final class ShardStream implements RowSource {
     }
     EncodedRow row = page.pollRow();
     if (page.isFinished()) {
-      consumedPageBytes = pages.removeFirst().getSize();
-      memory.addBytes(consumedPageBytes);
+      consumedPage = pages.removeFirst();
     }
     return row;
   }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Merges inputs that are each in sort key order. Ties go to the earlier input. */
 final class SortedMerge implements RowSource {
   private final List<? extends RowSource> inputs;
+  private final QueryMemory memory;
 
   /** The next row of each input, with the input's index as its sequence. */
   private final PriorityQueue<RankedRow> heads = new PriorityQueue<>();
@@ -20,8 +21,9 @@ final class SortedMerge implements RowSource {
   private final Deque<Integer> inputsWithoutHead = new ArrayDeque<>();
 
   /** The rows of {@code inputs} must stay valid after later calls. */
-  SortedMerge(List<? extends RowSource> inputs) {
+  SortedMerge(List<? extends RowSource> inputs, QueryMemory memory) {
     this.inputs = inputs;
+    this.memory = memory;
     IntStream.range(0, inputs.size()).forEach(inputsWithoutHead::add);
   }
 
@@ -31,6 +33,7 @@ final class SortedMerge implements RowSource {
       int inputIndex = inputsWithoutHead.getFirst();
       EncodedRow row = inputs.get(inputIndex).pollRow();
       if (row != null) {
+        memory.addBytes(countKeyBytes(row));
         heads.add(RankedRow.of(row, inputIndex));
       } else if (!inputs.get(inputIndex).isFinished()) {
         return null;
@@ -42,7 +45,13 @@ final class SortedMerge implements RowSource {
       return null;
     }
     inputsWithoutHead.add((int) lowest.sequence());
+    memory.addBytes(-countKeyBytes(lowest.row()));
     return lowest.row();
+  }
+
+  /** The keys are copies, unlike the payload. */
+  private static long countKeyBytes(EncodedRow row) {
+    return (long) row.sortKey().length + row.distinctKey().length;
   }
 
   @Override

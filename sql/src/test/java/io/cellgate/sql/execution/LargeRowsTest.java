@@ -3,6 +3,7 @@ package io.cellgate.sql.execution;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.program.PageLimits;
 import java.util.List;
@@ -63,6 +64,22 @@ class LargeRowsTest {
   void mergeCountsFirstRowOfEachShard() {
     assertThatThrownBy(() -> database.run("SELECT id, REPEAT('x', size) FROM t ORDER BY id"))
         .hasFieldOrPropertyWithValue("code", SqlError.QUERY_MEMORY_EXCEEDED.getCode());
+  }
+
+  @Test
+  void mergeChargesTheBuffersAndKeysThatItRetains() {
+    byte[] field = new byte[ROW_BYTES / 2];
+    byte[] row =
+        new ByteWriter().writeBytes(field).writeBytes(field).writeBytes(field).toByteArray();
+    QueryMemory memory = database.resources.createQueryMemory(() -> 1);
+    SortedMerge merge =
+        new SortedMerge(List.of(new RowBuffer(row, memory), new RowBuffer(row, memory)), memory);
+
+    assertThat(merge.pollRow()).isNotNull();
+    assertThat(database.resources.getUsedBytes()).isEqualTo(2L * row.length + 2L * field.length);
+    assertThat(merge.pollRow()).isNotNull();
+    assertThat(merge.pollRow()).isNull();
+    assertThat(database.resources.getUsedBytes()).isZero();
   }
 
   private static int getSize(int id) {

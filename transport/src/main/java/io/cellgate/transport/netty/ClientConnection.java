@@ -57,6 +57,12 @@ final class ClientConnection extends NettyConnection {
   }
 
   @Override
+  RequestBuffers getInboundBuffers() {
+    RequestBuffers replyBuffers = network.getReplyBuffers();
+    return replyBuffers == null ? super.getInboundBuffers() : replyBuffers;
+  }
+
+  @Override
   public void channelActive(ChannelHandlerContext context) {
     sendHandshakeFrame(hello);
   }

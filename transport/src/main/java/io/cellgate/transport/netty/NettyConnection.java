@@ -38,7 +38,7 @@ abstract sealed class NettyConnection extends ChannelInboundHandlerAdapter
   private boolean authenticated;
   private boolean closed;
   private boolean flushPending;
-  private boolean waitsForMemory;
+  private volatile boolean waitsForMemory;
   private boolean isLinkFull;
   private long handshakeNanos;
   private long establishedNanoTime;
@@ -89,9 +89,24 @@ abstract sealed class NettyConnection extends ChannelInboundHandlerAdapter
             : NettyNetwork.WATER_MARK.low() + channel.bytesBeforeWritable());
   }
 
+  /** Returns the budget for the frames that this connection receives. */
+  RequestBuffers getInboundBuffers() {
+    return network.getRequestBuffers();
+  }
+
+  /** Callable from any thread. */
   final void setWaitsForMemory(boolean waits) {
     waitsForMemory = waits;
-    updateAutoRead();
+    runOnLoop(this::updateAutoRead);
+  }
+
+  /** Runs {@code task} at once if the caller is on this connection's loop, and otherwise later. */
+  final void runOnLoop(Runnable task) {
+    if (network.getLoop().getExecutor().inEventLoop()) {
+      task.run();
+    } else {
+      network.getLoop().execute(task);
+    }
   }
 
   private void updateAutoRead() {
@@ -185,7 +200,7 @@ abstract sealed class NettyConnection extends ChannelInboundHandlerAdapter
               network.getLoop(),
               links.getOneWayDelayNanos(),
               () -> links.isPartitioned(local.site(), peer.site()),
-              () -> network.getRequestBuffers().getLinkLimitBytes(this),
+              () -> getInboundBuffers().getLinkLimitBytes(this),
               reading -> {
                 isLinkFull = !reading;
                 updateAutoRead();
@@ -233,7 +248,7 @@ abstract sealed class NettyConnection extends ChannelInboundHandlerAdapter
       // This end has stopped reading, so the peer's silence means nothing.
       liveness.recordReceive(false);
     }
-    RequestBuffers buffers = network.getRequestBuffers();
+    RequestBuffers buffers = getInboundBuffers();
     // Any connection's timeout counts, since those that wait for memory cannot detect silence.
     if (authenticated
         && (liveness.isPeerUnresponsive()
@@ -268,12 +283,12 @@ abstract sealed class NettyConnection extends ChannelInboundHandlerAdapter
 
   @Override
   public final boolean tryReserveFrame(int frameBytes) {
-    return !closed && network.getRequestBuffers().tryReserveFrame(this, frameBytes);
+    return !closed && getInboundBuffers().tryReserveFrame(this, frameBytes);
   }
 
   @Override
   public final void releaseFrame() {
-    network.getRequestBuffers().releaseFrame(this);
+    getInboundBuffers().releaseFrame(this);
   }
 
   @Override

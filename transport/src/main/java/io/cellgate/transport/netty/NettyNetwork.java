@@ -59,6 +59,7 @@ public final class NettyNetwork implements Network {
   private final Runnable flushTask = this::flushConnections;
   private final byte[] readBuffer = new byte[READ_BUFFER_BYTES];
   private BiConsumer<String, String> failureListener = this::logFailure;
+  private @Nullable RequestBuffers replyBuffers;
   private long nextFailureLogNanoTime;
   private long lastTickNanoTime;
 
@@ -89,6 +90,20 @@ public final class NettyNetwork implements Network {
     this.tickTimer = new CoalescedTimer(loop, MIN_TICK_NANOS, MAX_TICK_NANOS, this::runTick);
   }
 
+  /**
+   * Returns a factory of networks whose outbound connections share one limit on arriving replies.
+   */
+  public static Function<NettyEventLoop, NettyNetwork> createFactoryWithReplyLimit(
+      Credentials credentials) {
+    RequestBuffers buffers =
+        new RequestBuffers(Runtime.getRuntime().maxMemory() / REQUEST_BUFFER_HEAP_DIVISOR);
+    return loop -> {
+      NettyNetwork network = new NettyNetwork(loop, credentials);
+      network.setReplyBuffers(buffers);
+      return network;
+    };
+  }
+
   /** Accepts connections at {@code address} and returns its port. Not callable from the loop. */
   public int bind(InetSocketAddress address) throws IOException {
     return loop.bindServer(address, this::acceptChannel);
@@ -116,6 +131,9 @@ public final class NettyNetwork implements Network {
   public Connection connect(String peerId, Service service, Connection.Handler handler) {
     ClientConnection connection = new ClientConnection(this, peerId, service, handler);
     connections.add(connection);
+    if (replyBuffers != null) {
+      replyBuffers.addConnection(connection);
+    }
     connection.start();
     return connection;
   }
@@ -155,6 +173,15 @@ public final class NettyNetwork implements Network {
     return requestBuffers;
   }
 
+  @Nullable RequestBuffers getReplyBuffers() {
+    return replyBuffers;
+  }
+
+  /** Must precede the first {@link #connect}. */
+  void setReplyBuffers(RequestBuffers buffers) {
+    replyBuffers = buffers;
+  }
+
   Credentials getCredentials() {
     return credentials;
   }
@@ -170,7 +197,7 @@ public final class NettyNetwork implements Network {
 
   void removeConnection(NettyConnection connection) {
     connections.remove(connection);
-    requestBuffers.removeConnection(connection);
+    connection.getInboundBuffers().removeConnection(connection);
   }
 
   void reportFailure(String peerId, String reason) {

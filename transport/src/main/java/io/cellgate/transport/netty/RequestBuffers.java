@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * Limits the memory of the connections on which a node receives requests. Each thread of each
  * router has one, so limits for one connection do not bound the sum. Requests that are arriving,
  * queued replies and the bytes in injected links each get {@code limitBytes}.
+ *
+ * <p>The SQL threads of a router share another instance for the replies that are arriving. All
+ * methods but {@link #canQueueReply} are thread-safe.
  */
 final class RequestBuffers {
   /** Each connection can receive a frame of this size without a reservation. */
@@ -27,7 +31,7 @@ final class RequestBuffers {
   private static final int MIN_LINK_BYTES = 128 << 10;
 
   private final long limitBytes;
-  private final Set<NettyConnection> connections = new HashSet<>();
+  private final Set<NettyConnection> connections = ConcurrentHashMap.newKeySet();
   private final Map<NettyConnection, Integer> reservedFrames = new HashMap<>();
   private final SequencedMap<NettyConnection, Integer> waitingFrames = new LinkedHashMap<>();
   private final Map<NettyConnection, Integer> mediumFrames = new HashMap<>();
@@ -42,7 +46,7 @@ final class RequestBuffers {
     connections.add(connection);
   }
 
-  void removeConnection(NettyConnection connection) {
+  synchronized void removeConnection(NettyConnection connection) {
     connections.remove(connection);
     releaseFrame(connection);
   }
@@ -51,7 +55,7 @@ final class RequestBuffers {
    * Returns whether {@code connection} may allocate its present frame. If not, it stops reading
    * until the frames before it have arrived.
    */
-  boolean tryReserveFrame(NettyConnection connection, int frameBytes) {
+  synchronized boolean tryReserveFrame(NettyConnection connection, int frameBytes) {
     if (frameBytes <= MAX_UNRESERVED_FRAME_BYTES
         || hasReservation(connection)
         || !connections.contains(connection)) {
@@ -72,7 +76,7 @@ final class RequestBuffers {
   }
 
   /** Ends the reservation of {@code connection}, or its wait for one. */
-  void releaseFrame(NettyConnection connection) {
+  synchronized void releaseFrame(NettyConnection connection) {
     mediumBytes -= requireNonNullElse(mediumFrames.remove(connection), 0);
     Integer frameBytes = reservedFrames.remove(connection);
     if (frameBytes != null) {
@@ -83,7 +87,7 @@ final class RequestBuffers {
     grantFrames();
   }
 
-  boolean hasReservation(NettyConnection connection) {
+  synchronized boolean hasReservation(NettyConnection connection) {
     return reservedFrames.containsKey(connection) || mediumFrames.containsKey(connection);
   }
 
@@ -92,14 +96,15 @@ final class RequestBuffers {
    * would otherwise take its turn to block other peers until its own timeout. One that was
    * established after {@code lastReceiveNanoTime} stays open, since a restarted peer may own it.
    */
-  void abortFramesOf(String peerId, long lastReceiveNanoTime) {
+  synchronized void abortFramesOf(String peerId, long lastReceiveNanoTime) {
     Stream.of(waitingFrames, reservedFrames, mediumFrames)
         .flatMap(frames -> frames.keySet().stream())
         .filter(connection -> connection.getPeerId().equals(peerId))
         .filter(connection -> !connection.isEstablishedAfter(lastReceiveNanoTime))
         .toList()
-        .forEach(
-            connection -> connection.abort("the peer was unresponsive within a large request"));
+        .forEach(connection ->
+            connection.runOnLoop(
+                () -> connection.abort("the peer was unresponsive within a large message")));
   }
 
   /** A reply above the limit fits while at most half of the limit is queued. */

@@ -199,6 +199,37 @@ class RequestBuffersTest {
     assertThat(loop.callAndWait(() -> second.canQueue(FRAME_BYTES))).isTrue();
   }
 
+  @Test
+  void largeReplyWaitsForAnUnfinishedReplyOnAnotherLoop() throws Exception {
+    RequestBuffers buffers = new RequestBuffers(LIMIT_BYTES);
+    try (EventLoops routerLoops = new EventLoops("router", 2, fatalErrors::add)) {
+      List<NettyConnection> clients = new ArrayList<>();
+      for (NettyEventLoop routerLoop : routerLoops.getLoops()) {
+        NettyNetwork network = new NettyNetwork(routerLoop, createCredentials("local"));
+        network.setReplyBuffers(buffers);
+        Connection client =
+            routerLoop.callAndWait(
+                () -> network.connect("node", Service.SHARD, createHandler(replySizes)));
+        routerLoop.execute(() -> client.send(_ -> {}));
+        assertThat(requestSizes.take()).isZero();
+        clients.add((NettyConnection) client);
+      }
+      NettyConnection slow = (NettyConnection) accepted.take();
+      byte[] header = new ByteWriter().writeInt(FRAME_BYTES).toByteArray();
+      var _ =
+          loop.callAndWait(() -> slow.getChannel().writeAndFlush(Unpooled.wrappedBuffer(header)));
+      while (!buffers.hasReservation(clients.getFirst())) {
+        Thread.sleep(1);
+      }
+
+      sendMessage(accepted.take(), FRAME_BYTES);
+      assertThat(replySizes.poll(2 * Connection.LIVENESS_TIMEOUT_NANOS, NANOSECONDS)).isNull();
+      loop.execute(slow::close);
+      assertThat(List.of(replySizes.take(), replySizes.take()))
+          .containsExactlyInAnyOrder(CLOSED, FRAME_BYTES);
+    }
+  }
+
   private NettyConnection openConnection(String id) throws InterruptedException {
     return openConnection(loop, id);
   }
