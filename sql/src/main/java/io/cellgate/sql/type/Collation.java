@@ -32,6 +32,9 @@ public enum Collation {
   private static final int MAX_TWO_BYTE_WEIGHT = 0x3FFF;
   private static final int SEARCH_STEPS = 8;
 
+  /** A key with fewer steps is not charged, because all rows of an INSERT share one budget. */
+  private static final int KEY_CHARGE_STEPS = 8 << 10;
+
   private static final int MAX_WEIGHT_BYTES = 3;
   private static final int KEY_CHARGE_BYTES = 64 << 10;
   private static final int PADDING_THEN_LOWER = 1;
@@ -135,8 +138,22 @@ public enum Collation {
     return !isCaseSensitive() && getSuperset() != GENERAL_CI;
   }
 
+  /** Compares in the order of {@link #appendKey}, and reads only up to the first difference. */
   public int compare(String left, String right) {
-    return left.equals(right) ? 0 : Arrays.compareUnsigned(getKey(left), getKey(right));
+    if (left.equals(right)) {
+      return 0;
+    }
+    WeightCursor leftCursor = new WeightCursor(this, left);
+    WeightCursor rightCursor = new WeightCursor(this, right);
+    int endWeight = padsSpaces ? getSpaceWeight() : -1;
+    int order = 0;
+    while (order == 0 && !(leftCursor.isAtEnd() && rightCursor.isAtEnd())) {
+      leftCursor.skipCommonCharacters(rightCursor);
+      order = Integer.compare(leftCursor.readWeight(endWeight), rightCursor.readWeight(endWeight));
+    }
+    leftCursor.chargeSteps();
+    rightCursor.chargeSteps();
+    return order;
   }
 
   /** Returns whether two characters are equal, as LIKE compares them. */
@@ -179,6 +196,7 @@ public enum Collation {
     int spaceCount = 0;
     int[] codePointWeight = new int[1];
     long chargedSize = writer.getSize() + (long) MAX_WEIGHT_BYTES * text.length();
+    int unchargedStepCount = 0;
     for (int offset = 0; offset < text.length(); ) {
       // A character can have eight weights, so the length of the text does not bound its key well.
       if (writer.getSize() - chargedSize > KEY_CHARGE_BYTES) {
@@ -189,6 +207,7 @@ public enum Collation {
       int codePoint = text.codePointAt(offset);
       offset += Character.charCount(codePoint);
       codePointWeight[0] = codePoint;
+      int previousSize = writer.getSize();
       for (int weight : table == null ? codePointWeight : table.getWeights(codePoint)) {
         if (padsSpaces && weight == spaceWeight) {
           spaceCount++;
@@ -200,6 +219,12 @@ public enum Collation {
           writer.writeByte(weight < spaceWeight ? PADDING_THEN_LOWER : PADDING_THEN_HIGHER);
         }
         appendWeight(writer, weight);
+      }
+      // A step for each byte also bounds the size of all keys of one row.
+      unchargedStepCount += Math.max(getLookupSteps(codePoint), writer.getSize() - previousSize);
+      if (unchargedStepCount > KEY_CHARGE_STEPS) {
+        ValueBudget.chargeSteps(unchargedStepCount);
+        unchargedStepCount = 0;
       }
     }
   }
@@ -226,13 +251,6 @@ public enum Collation {
   private int getSpaceWeight() {
     WeightTable table = getTable();
     return table == null ? ' ' : table.getWeights(' ')[0];
-  }
-
-  private byte[] getKey(String text) {
-    ValueBudget.reserveBytes(4L * text.length());
-    ByteWriter writer = new ByteWriter(2 * text.length() + 4);
-    appendKey(writer, text);
-    return writer.toByteArray();
   }
 
   /** Writes one to three bytes, the first of which is above the terminator 0. */

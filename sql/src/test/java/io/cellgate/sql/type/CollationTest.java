@@ -3,6 +3,11 @@ package io.cellgate.sql.type;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cellgate.core.codec.ByteWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.Chars;
@@ -20,6 +25,41 @@ class CollationTest {
         .isEqualTo(Integer.signum("%-4s".formatted(left).compareTo("%-4s".formatted(right))));
     assertThat(Integer.signum(Collation.BIN_0900.compare(left, right)))
         .isEqualTo(Integer.signum(left.compareTo(right)));
+  }
+
+  @Test
+  void comparisonHasTheOrderOfKeys() {
+    // Includes ignorable and expanding characters, other spaces, and surrogates.
+    List<String> characters =
+        IntStream.of(0, '\t', ' ', 0xA0, 's', 'S', 'ß', 0x301, 0x635, 0xFDFA, '中', 0xD83D, 0xDE00)
+            .mapToObj(Character::toString)
+            .toList();
+    List<String> texts = new ArrayList<>(List.of(""));
+    for (int index = 0; texts.get(index).length() < 3; index++) {
+      for (String character : characters) {
+        texts.add(texts.get(index) + character);
+      }
+    }
+    for (Collation collation : Collation.values()) {
+      List<byte[]> keys = texts.stream().map(text -> encodeKey(collation, text)).toList();
+      for (int left = 0; left < texts.size(); left++) {
+        String leftText = texts.get(left);
+        byte[] leftKey = keys.get(left);
+        int[] orders = new int[texts.size()];
+        int[] expectedOrders = new int[texts.size()];
+        for (int right = 0; right < texts.size(); right++) {
+          orders[right] = Integer.signum(collation.compare(leftText, texts.get(right)));
+          expectedOrders[right] = Integer.signum(Arrays.compareUnsigned(leftKey, keys.get(right)));
+        }
+        assertThat(orders).as("%s, text %d", collation, left).isEqualTo(expectedOrders);
+      }
+    }
+  }
+
+  private static byte[] encodeKey(Collation collation, String text) {
+    ByteWriter writer = new ByteWriter();
+    collation.appendKey(writer, text);
+    return writer.toByteArray();
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.cellgate.sql.type;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.BudgetReservation;
 import io.cellgate.core.runtime.SharedBudget;
@@ -25,10 +26,45 @@ class ValueBudgetTest {
   @Test
   void expansionOfCollationKeyIsCharged() {
     String ligatures = Character.toString(0xFDFA).repeat(1_000_000);
-    runStep(() -> assertThat(Collation.DEFAULT.compare("b".repeat(1_000_000), "a")).isPositive());
+    runStep(() -> computeKeySize("b".repeat(1_000_000)));
+    assertFails(() -> runStep(() -> computeKeySize(ligatures)), 3170);
+  }
+
+  @Test
+  void keysOfOneRowAreLimitedWithoutProcessBudget() {
+    String ideographs = "中".repeat(5_000_000);
+    assertThat(ValueBudget.callLimited(() -> computeKeySize(ideographs))).isEqualTo(30_000_001);
+    assertFails(() -> ValueBudget.callLimited(() -> computeKeySize(ideographs, ideographs)), 3170);
+    String ligatures = Character.toString(0xFDFA).repeat(5_000_000);
+    assertFails(() -> ValueBudget.callLimited(() -> computeKeySize(ligatures)), 3170);
+  }
+
+  @Test
+  void indexKeysAndEarlyDifferencesCountNoSteps() {
+    String ligatures = Character.toString(0xFDFA).repeat(1_000_000);
+    runStep(() -> {
+      assertThat(computeKeySize("中".repeat(1024))).isPositive();
+      assertThat(Collation.DEFAULT.compare(ligatures, "a")).isPositive();
+      assertThat(Collation.DEFAULT.compare(ligatures, ligatures + "a")).isNegative();
+      assertThat(ValueBudget.getStepCount()).isZero();
+    });
+  }
+
+  @Test
+  void lookupsOfComparisonAreLimited() {
     assertFails(
-        () -> runStep(() -> assertThat(Collation.DEFAULT.compare(ligatures, "a")).isPositive()),
+        () ->
+            ValueBudget.callLimited(
+                () -> Collation.DEFAULT.compare("я".repeat(5_000_000), "Я".repeat(5_000_000))),
         3170);
+  }
+
+  private static int computeKeySize(String... texts) {
+    ByteWriter writer = new ByteWriter();
+    for (String text : texts) {
+      Collation.DEFAULT.appendKey(writer, text);
+    }
+    return writer.getSize();
   }
 
   private void runStep(Runnable step) {
