@@ -10,6 +10,7 @@ import io.cellgate.sql.type.Numbers;
 import io.cellgate.sql.type.Row;
 import io.cellgate.sql.type.SqlType;
 import io.cellgate.sql.type.TypeKind;
+import io.cellgate.sql.type.ValueBudget;
 import io.cellgate.sql.type.Values;
 import java.math.BigDecimal;
 import java.util.NavigableMap;
@@ -57,9 +58,14 @@ public final class Accumulator {
     if (distinctValues == null) {
       addValue(Values.read(reader), valueCount);
     } else {
-      for (long index = 0; index < valueCount; index++) {
-        addValue(Values.read(reader), 1);
-      }
+      // The keys of each state fit a budget on its node, and one step can merge many states.
+      var _ =
+          ValueBudget.callLimited(() -> {
+            for (long index = 0; index < valueCount; index++) {
+              addValue(Values.read(reader), 1);
+            }
+            return true;
+          });
     }
   }
 

@@ -30,12 +30,17 @@ final class CollatedMatcher {
    * character.
    */
   long findSubstring(String text, String substring, long firstPosition) {
-    int[] weights = getWeights(substring);
-    if (weights.length == 0 && !substring.isEmpty()) {
+    if (!substring.isEmpty()
+        && substring.codePoints().allMatch(codePoint -> getWeights(codePoint).length == 0)) {
       // MySQL finds it inside any longer character.
       throw SqlError.unsupported("searching for characters that the collation ignores");
     }
     int missingByteCount = substring.codePoints().map(CollatedMatcher::countBytes).sum();
+    // A char has at most three bytes. The weights of a long substring take seconds to compute.
+    if (missingByteCount > 3L * text.length()) {
+      return 0;
+    }
+    int[] weights = getWeights(substring);
     int end = 0;
     for (int start = 0, position = 1; ; position++) {
       while (missingByteCount > 0 && end < text.length()) {
