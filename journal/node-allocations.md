@@ -35,6 +35,7 @@ B is an eighth of the heap. A replica's part of a shared budget follows the rule
 | Writes of `ExecuteAndPrepare` between pages | Charged with the unanswered requests | The router runs the statement as an ordinary transaction |
 | Growth of open transactions | A quarter of their limit, checked before each run of a program | They are measured and rolled back at once |
 | The one program that is running | One transaction's limit | 1197 |
+| [Collation keys](bugs/X-nodes-collation-keys.md) of one row | 64 MiB, and 8 KiB more for each key. Comparisons build none | 3170 |
 | Cross-shard outcomes and fences | B for those of the last 25 s; 1.5 B with those that [wait for a lost participant](outcome-collection.md) | Writes on the node's primaries wait, and then get 9002 |
 | Keys of PREPAREs that an earlier release logged | That log. Not charged | |
 

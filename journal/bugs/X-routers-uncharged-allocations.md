@@ -22,4 +22,4 @@ Counting a key's expansion against the 96 MiB of a step was tried first. It refu
 **Cost.** A heap under 800 MiB takes fewer than 20,000 connections, and one under 288 MiB computes less than 96 MiB in a step. The comparison above needs a heap of over 2 GiB, where one such statement alone had fit 1 GiB.
 With a small heap, statements from about 500 bytes take the lock of query memory, and get 9002 when it is full.
 
-**What remains.** A value is counted in characters, which can take two bytes each. Nodes do not charge collation keys. `GREATEST` of five strings of 15 million non-ASCII characters held a router's thread for 6 s before its 3170.
+**What remains.** A value is counted in characters, which can take two bytes each. A [later fix](X-nodes-collation-keys.md) limits keys on nodes too, and compares without them.
