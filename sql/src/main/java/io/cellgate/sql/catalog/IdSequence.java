@@ -78,7 +78,7 @@ final class IdSequence {
   /** Claims the request's explicit values and returns true, if that needs no transaction. */
   synchronized boolean tryClaim(Request request) {
     long highestId = request.getHighestExplicitId();
-    if (checkedVersion < request.table().version()) {
+    if (!isCheckedFor(request)) {
       return false;
     }
     request.user().recordCheckPosition(checkPosition);
@@ -111,10 +111,14 @@ final class IdSequence {
     return range.getHighestUsed(counter);
   }
 
+  private boolean isCheckedFor(Request request) {
+    return checkedVersion >= request.table().version() && !request.user().needsCounterRead;
+  }
+
   /** Returns what to do next for {@code request}, which must run outside the monitor. */
   private synchronized Runnable chooseAction(Request request) {
     int count = request.count();
-    boolean isChecked = checkedVersion >= request.table().version();
+    boolean isChecked = isCheckedFor(request);
     if (count == 0 && tryClaim(request)) {
       return () -> request.callback().onSuccess(0L);
     }
@@ -172,6 +176,7 @@ final class IdSequence {
       long seenInvalidationCount) {
     boolean mayBeRestored = checkPosition < counter.processStartPosition();
     checkPosition = counter.readPosition();
+    request.user().needsCounterRead = false;
     if (counter.resetVersion() != range.resetVersion || mayBeRestored) {
       range = new IdRange(counter.resetVersion(), request.cluster().getShardCount());
       refusedId = 0;

@@ -16,6 +16,9 @@ public final class StatementIds {
   private final IdSequence sequence;
   private long checkPosition = IdCounter.NO_RANGE_USED;
 
+  /** Whether this statement must read the counter, while others go on using the range. */
+  boolean needsCounterRead;
+
   StatementIds(Cluster cluster, EventLoop loop, CatalogTable table, IdSequence sequence) {
     this.cluster = cluster;
     this.loop = loop;
@@ -43,10 +46,8 @@ public final class StatementIds {
 
   /** Like {@link #claim}, for values that the shards have already written. */
   public void claimWrittenIds(List<Long> ids, Callback<Long> callback) {
-    if (checkPosition == IdCounter.NO_RANGE_USED) {
-      // No shard has compared the range's age with its own start.
-      sequence.invalidateCheck(checkPosition);
-    }
+    // Without a range, no shard has compared the range's age with its own start.
+    needsCounterRead = checkPosition == IdCounter.NO_RANGE_USED;
     claim(ids, callback);
   }
 

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The cost of AUTO_INCREMENT values, and a counter that a forced recovery has lost. */
 class IdCounterTest {
@@ -151,6 +152,35 @@ class IdCounterTest {
     database.run("INSERT INTO t (buyer) VALUES (-1)");
 
     assertThat(database.run("SELECT id FROM t WHERE buyer = -1")).containsExactly("21");
+  }
+
+  @Test
+  void rangeIsUsableWhileAnUpdateWaitsForTheCounter() {
+    TableDefinition table = database.catalogCache.getCatalog().findTable("app", "t");
+    database.run("INSERT INTO t (buyer) VALUES (1)");
+    CompletableFuture<Long> claim = new CompletableFuture<>();
+    CompletableFuture<Long> nextId = new CompletableFuture<>();
+    AutoIncrementAllocator allocator = database.getAllocator();
+    allocator
+        .beginStatement(database.cluster, database.loop, table)
+        .claimWrittenIds(List.of(60L), Callback.of(claim::complete, claim::completeExceptionally));
+    allocator
+        .beginStatement(database.cluster, database.loop, table)
+        .allocate(1, Callback.of(nextId::complete, nextId::completeExceptionally));
+
+    assertThat(claim).isNotDone();
+    assertThat(nextId).isCompletedWithValue(2L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F109: a restarted primary refuses the range until the counter is read",
+      withExceptions = DatabaseException.class)
+  void insertOnRestartedPrimaryNeedsNoCounter() {
+    long tableId = database.catalogCache.getCatalog().findTable("app", "t").id();
+    database.run("INSERT INTO t (buyer) VALUES (0)");
+    database.cluster.restartPrimary(Math.floorMod(tableId + 1, SHARD_COUNT));
+    database.run("INSERT INTO t (buyer) VALUES (1), (2), (3), (4), (5), (6), (7), (8), (9), (10)");
   }
 
   @Test

@@ -1,0 +1,11 @@
+# F109: Inserts on a restarted primary need the counter's shard
+
+Verdict: open. Test: `IdCounterTest.insertOnRestartedPrimaryNeedsNoCounter`
+
+Known issue: if the shard of a table's `AUTO_INCREMENT` counter has no quorum, and an insert reaches a primary whose process started after the router last read that counter, the router's inserts into that table get 9003 on healthy shards too. No data is lost. Restore that shard's quorum.
+
+Found by a model tester of the fix of [F93](F93-restore-repeats-generated-ids.md): after a rolling restart and the loss of three nodes, 8 of 16 inserts on healthy shards failed.
+
+**Cause.** A primary cannot tell a restart from a restore, so it refuses the range until the router has read the counter.
+
+**Not attempted.** A router could read its counters when any node restarts, which only shortens the exposure. Undoing F93 would bring back duplicate ids, which is worse than a refusal.
