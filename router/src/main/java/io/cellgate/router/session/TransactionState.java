@@ -15,6 +15,7 @@ import io.cellgate.mysql.StatusFlags;
 import io.cellgate.router.variables.SessionSettings;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.AccessLevel;
+import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.CatalogReader;
 import io.cellgate.sql.expression.SessionValue;
@@ -225,6 +226,17 @@ public final class TransactionState {
         };
     int shard = state.loop.loop.getRandom().nextInt(state.loop.cluster.getShardCount());
     CatalogReader.readCatalog(snapshot, shard, cached, Callback.of(onCatalog, onFailure));
+  }
+
+  /** A driver queues EXECUTE only after PREPARE has succeeded, which can be behind its ROLLBACK. */
+  void checkPrepare(Statement statement) {
+    boolean isWrite =
+        statement instanceof Statement.Insert
+            || statement instanceof Statement.Update
+            || statement instanceof Statement.Delete;
+    if (isWrite && !isOpen() && state.getSettings().isAutocommit) {
+      rollbacks.checkCommit();
+    }
   }
 
   /** Returns the session for a statement that was planned with {@code catalog}. */

@@ -41,6 +41,19 @@ class QueuedStatementsTest extends SessionFixture {
   }
 
   @Test
+  void prepareOfWriteIsRefusedUntilRollback() throws SQLException {
+    connection =
+        server.connectWithOptions(
+            "mysql", "useServerPrepStmts=true&emulateUnsupportedPstmts=false");
+    causeConflict();
+    assertFails(() -> connection.prepareStatement(INCREMENT).close(), 1213);
+    connection.prepareStatement(TOTAL).close();
+    assertFails(connection, INCREMENT, 1213);
+    execute(connection, "ROLLBACK");
+    connection.prepareStatement(INCREMENT).close();
+  }
+
+  @Test
   void statementsThatEndNoTransactionKeepRefusal() throws SQLException {
     causeConflict();
     assertFails(connection, "RELEASE SAVEPOINT nested", 1305);
