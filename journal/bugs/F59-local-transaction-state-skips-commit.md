@@ -43,3 +43,5 @@ instead of 53 to 64 ms with b7c6b2fb, and its last after 578 to 664 ms instead o
 A result of 256 KiB or more uses a file, and can get 1114. One over about 16 KiB needs memory as a cursor does, and 9002 for it rolls back.
 `KILL QUERY` and statement timeouts do not stop the sending of a stored result.
 Two tests of `DiscardedRollbackTest` need an error after rows, and now connect with `connectionAttributes=none`.
+
+Two cases of `DiscardedRollbackTest` now connect without attributes, so that their error still follows rows. A second model read that: their assertions are unchanged.
