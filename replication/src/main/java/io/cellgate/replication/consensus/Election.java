@@ -45,6 +45,9 @@ final class Election {
   /** The voters whose last grant named a commit that this log lacks, for the status. */
   private final BitSet contradictingVoters = new BitSet();
 
+  /** Whether a candidate's log was in a later recovery epoch than this one, for the status. */
+  private boolean missedRecovery;
+
   private long promisedLeaseExpiry = Long.MIN_VALUE;
   private long deadline;
   private int lastPrimary = -1;
@@ -105,6 +108,7 @@ final class Election {
   void promiseLease(int primary, long now) {
     promisedLeaseExpiry = now + ReplicatedLog.LEASE_NANOS;
     contradictingVoters.clear();
+    missedRecovery = false;
     awaitTimeout(primary, now);
   }
 
@@ -153,6 +157,9 @@ final class Election {
     EntryId recorded = log.getRecordedCommit();
     EntryId committed =
         recorded.index() > replica.getCommitted().index() ? recorded : replica.getCommitted();
+    if (replica.canDiscardCommit(committed, request.last())) {
+      committed = EntryId.NONE;
+    }
     return new VoteResponse(
         log.getTerm(),
         request,
@@ -175,6 +182,9 @@ final class Election {
 
   void onPreVoteRequest(int candidate, VoteRequest request, long now) {
     int logOrder = LOG_ORDER.compare(request.last(), log.getLast());
+    missedRecovery |=
+        RecoveryEpoch.fromTerm(request.last().term())
+            > RecoveryEpoch.fromTerm(log.getLast().term());
     // While a term is being synced, its election is still in progress.
     boolean granted = logOrder >= 0 && request.term() > log.getTerm() && log.isTermDurable();
     replica.host.send(candidate, createResponse(request, granted));
@@ -334,6 +344,10 @@ final class Election {
       boolean reachable = index == replica.index || replica.host.isConnected(index);
       description.add(replica.replicaIds.get(index) + " " + (reachable ? state : "is unreachable"));
     }
-    return description + replica.describeRequiredLog();
+    String historyRule =
+        missedRecovery || !contradictingVoters.isEmpty()
+            ? "; a replica with commits that the newest log lacks counts as an empty disk"
+            : "";
+    return description + historyRule + replica.describeRequiredLog();
   }
 }

@@ -51,7 +51,7 @@ public final class LocalReplica {
   /** The recovery epoch in which an operator accepted data loss, or -1. */
   private long lossEpoch = -1;
 
-  private long acceptanceDeadline;
+  private long acceptanceDeadline = Long.MIN_VALUE;
 
   /** The last entry of the newest log that the operator saw. Its loss was not accepted. */
   private EntryId requiredLast = EntryId.NONE;
@@ -132,6 +132,17 @@ public final class LocalReplica {
     return lossEpoch >= 0 && EntryId.LOG_ORDER.compare(last, requiredLast) >= 0;
   }
 
+  /**
+   * Returns whether an operator lets this verified replica discard {@code commit} for a log that
+   * ends at {@code last}. Its vote starts no recovery epoch, so that log must be in a later one.
+   */
+  boolean canDiscardCommit(EntryId commit, EntryId last) {
+    return isVerified()
+        && host.nanoTime() < acceptanceDeadline
+        && EntryId.LOG_ORDER.compare(last, requiredLast) >= 0
+        && RecoveryEpoch.fromTerm(last.term()) > RecoveryEpoch.fromTerm(commit.term());
+  }
+
   /** Returns a suffix for the status if the recovery waits for a newer log than this replica's. */
   String describeRequiredLog() {
     return lossEpoch < 0 || acceptsLossFor(log.getLast())
@@ -173,10 +184,10 @@ public final class LocalReplica {
 
   /** See {@link ReplicatedLog#acceptDataLoss}. */
   public void acceptDataLoss(EntryId newestLast) {
+    acceptanceDeadline = host.nanoTime() + ACCEPTANCE_TIMEOUT_NANOS;
+    requiredLast = newestLast;
     if (!isVerified()) {
-      acceptanceDeadline = host.nanoTime() + ACCEPTANCE_TIMEOUT_NANOS;
       lossEpoch = RecoveryEpoch.fromTerm(Math.max(log.getTerm(), newestLast.term()));
-      requiredLast = newestLast;
     }
   }
 
@@ -188,6 +199,7 @@ public final class LocalReplica {
   }
 
   public void withdrawAcceptance() {
+    acceptanceDeadline = Long.MIN_VALUE;
     lossEpoch = -1;
   }
 

@@ -83,6 +83,37 @@ final class AbandonedHistoryTest {
     assertThat(shard.replicas).allMatch(SimulatedReplica::isVerified);
   }
 
+  @Test
+  void forcedRecoveryCountsVerifiedReplicasThatMissedThePreviousOne() {
+    shard.getReplicas(2, 3).forEach(SimulatedReplica::kill);
+    commitEntry();
+    shard.getReplicas(0, 1).forEach(SimulatedReplica::kill);
+    shard.getReplica(4).wipe();
+    shard.invariants.expireCommits();
+    shard.getReplicas(2, 3, 4).forEach(SimulatedReplica::start);
+    shard.runFor(3000);
+    shard.acceptDataLoss();
+    EntryId entry = commitEntry();
+    shard.getReplica(4).kill();
+    shard.runFor(3000);
+    shard.corruptionExpected = true;
+    shard.getReplicas(0, 1).forEach(SimulatedReplica::start);
+    shard.assertNoProgress();
+    assertThat(shard.getReplicas(0, 1, 2, 3)).allMatch(SimulatedReplica::isVerified);
+    String problem = shard.getReplica(0).log.getStatus().problem();
+
+    shard.acceptDataLoss();
+    // Their state machines hold the discarded entry, so the runbook has the command repeated.
+    shard.waitUntil(
+        "the rebuilds",
+        () -> shard.getReplicas(0, 1).stream().allMatch(replica -> replica.rebuildCount == 1));
+    shard.runFor(60_000);
+    shard.acceptDataLoss();
+    assertThat(commitEntry().index()).isGreaterThan(entry.index());
+    assertThat(shard.invariants.isCommitted(entry)).isTrue();
+    assertThat(problem).contains("counts as an empty disk");
+  }
+
   /** Returns backups of a history that the shard has left by a restore of all replicas. */
   private List<Backup> abandonHistory(TermChange change) {
     List<Backup> earlier = createBackups();

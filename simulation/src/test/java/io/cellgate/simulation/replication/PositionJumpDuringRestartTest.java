@@ -1,0 +1,40 @@
+package io.cellgate.simulation.replication;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A crashed replica restarts on its intact disk while a site is down. */
+final class PositionJumpDuringRestartTest {
+  private final SimulatedShard shard = SimulatedShard.create();
+
+  @Test
+  void replicaStaysVerifiedWithoutAJump() {
+    assertVerifiedAfterRestart(0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F125: a restarted process has no clock sample that can refute the alarm",
+      withExceptions = AssertionError.class)
+  void replicaStaysVerifiedAfterAJumpWhileItWasDown() {
+    assertVerifiedAfterRestart(SECONDS.toNanos(6));
+  }
+
+  private void assertVerifiedAfterRestart(long jumpNanos) {
+    SimulatedReplica crashed = shard.getReplica(1);
+    crashed.kill();
+    shard.positionJumpNanos += jumpNanos;
+    long position = shard.getReplica(0).clock.getPosition() + jumpNanos;
+    shard.getReplicas(0, 2, 3, 4).forEach(replica -> replica.clock.observe(position));
+    shard.runFor(5000);
+    shard.waitUntilHealthy();
+    shard.getReplicas(2, 3).forEach(SimulatedReplica::kill);
+    crashed.start();
+    shard.runFor(10_000);
+
+    assertThat(crashed.isVerified()).as("the restarted replica is verified").isTrue();
+  }
+}
