@@ -2,6 +2,7 @@ package io.cellgate.cli.command;
 
 import io.cellgate.server.config.CertificateIssuer;
 import io.cellgate.server.config.ClusterConfig;
+import io.cellgate.server.config.DataDirectory;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
@@ -25,6 +26,7 @@ final class CertificatesCommand extends ClusterSubcommand {
   @Override
   void execute(ClusterConfig config, PrintWriter output) {
     TopologyCommand.requireRange("--days", dayCount, 3650);
+    DataDirectory.requireConfigUser(config);
     List<String> names =
         new CertificateIssuer(config).issueCertificates(Duration.ofDays(dayCount), renew);
     output.println(

@@ -8,6 +8,7 @@ import io.cellgate.server.admin.Polling;
 import io.cellgate.server.admin.ProcessAddress;
 import io.cellgate.server.admin.ProcessStatus;
 import io.cellgate.server.config.ClusterConfig;
+import io.cellgate.server.config.DataDirectory;
 import io.cellgate.server.config.Hosts;
 import io.cellgate.server.config.ProcessConfig;
 import io.cellgate.server.config.TopologyFile;
@@ -61,6 +62,7 @@ final class ReplaceNodeCommand extends ClusterSubcommand {
 
   @Override
   void execute(ClusterConfig config, PrintWriter output) {
+    DataDirectory.requireConfigUser(config);
     List<String> ids = selectIds(config);
     List<String> otherIds =
         config.getProcessIds().stream().filter(otherId -> !ids.contains(otherId)).toList();

@@ -15,7 +15,6 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.Map;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -51,15 +50,11 @@ final class StatusCommand extends ClusterSubcommand {
       output.println();
     }
     printReplicas(status, output);
-    long servingCount =
-        IntStream.range(0, status.countShards())
-            .filter(shard -> status.findPrimary(shard) != null)
-            .count();
     long downCount =
         status.nodes().stream().filter(node -> node.role() == ClusterStatus.Role.DOWN).count();
     output.printf(
-        "%n%d of %d shards have a primary. %d of %d nodes are down.%n",
-        servingCount, status.countShards(), downCount, status.nodes().size());
+        "%n%d of %d shards have a primary that can serve. %d of %d nodes are down.%n",
+        status.countServingShards(), status.countShards(), downCount, status.nodes().size());
     Faults faults = Faults.read(config);
     faults
         .partitionedSites()

@@ -24,6 +24,7 @@ public final class ClusterCreation {
             .map(id -> new DataDirectory(config, id))
             .toList();
     for (DataDirectory directory : directories) {
+      directory.requireSameUser();
       if (Files.exists(directory.getPath()) && !Files.exists(directory.getCreationMarker())) {
         throw new CommandException(
             directory.getPath() + " already exists; a cluster is created only once");

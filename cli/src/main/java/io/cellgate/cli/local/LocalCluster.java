@@ -193,6 +193,7 @@ public final class LocalCluster {
       }
       return config;
     }
+    DataDirectory.requireConfigUser(config);
     List<ProcessConfig> processes = config.getProcesses();
     boolean portsChanged =
         portChanged

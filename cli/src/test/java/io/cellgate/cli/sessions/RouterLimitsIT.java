@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cellgate.cli.harness.TestCluster;
 import io.cellgate.cli.local.LocalCluster;
 import io.cellgate.cli.local.ProcessLauncher;
+import io.cellgate.server.admin.ClusterStatus;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
@@ -132,6 +133,32 @@ class RouterLimitsIT {
   }
 
   @Test
+  void concurrentQueriesWithLargeKeysSucceedOrAreRefused() throws Exception {
+    for (int id = 0; id < 2; id++) {
+      execute(connection, "INSERT INTO t (id, body) VALUES (" + id + ", REPEAT('x', 5000000))");
+    }
+    List<Connection> readers = new ArrayList<>();
+    for (int index = 0; index < 12; index++) {
+      readers.add(connect());
+    }
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
+      for (String sql :
+          List.of(
+              "SELECT DISTINCT id, body FROM t",
+              "SELECT DISTINCT id, body FROM t ORDER BY body",
+              "SELECT id, body FROM t ORDER BY body",
+              "SELECT body, COUNT(*) FROM t GROUP BY body",
+              "SELECT COUNT(DISTINCT body) FROM t")) {
+        List<Callable<Integer>> queries = new ArrayList<>();
+        readers.forEach(reader -> queries.add(() -> findErrorCode(reader, sql)));
+        assertThat(executor.invokeAll(queries).stream().map(Future::resultNow))
+            .as(sql)
+            .isSubsetOf(0, 3170, OVERLOADED);
+      }
+    }
+  }
+
+  @Test
   void smallHeapLowersTheConnectionLimit() throws SQLException {
     assertThat(queryRows(connection, "SELECT @@max_connections BETWEEN 6000 AND 6600"))
         .containsExactly("1");
@@ -176,6 +203,21 @@ class RouterLimitsIT {
         .hasMessageContaining("Too many connections")
         .isInstanceOfSatisfying(
             SQLException.class, error -> assertThat(error.getErrorCode()).isEqualTo(1040));
+  }
+
+  @Test
+  void fullRouterRaisesADocumentedAlertAndStaysReady() throws IOException {
+    connectionsBeyondDescriptorLimitAreRefused();
+    String page = Files.readString(Path.of("../docs/monitoring.md"));
+
+    ClusterStatus.Router status = cluster.getStatus().routers().getFirst();
+
+    assertThat(status.problem()).isEmpty();
+    assertThat(status.process().counters())
+        .anySatisfy((name, count) -> {
+          assertThat(count).isPositive();
+          assertThat(page.contains("| `rate(cellgate_" + name + "[1m]) > 0` |")).isTrue();
+        });
   }
 
   private Connection connect() throws SQLException {

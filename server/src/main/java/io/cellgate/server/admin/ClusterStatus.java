@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -117,6 +118,16 @@ public record ClusterStatus(
 
   public int countShards() {
     return replicas.size() / Placement.REPLICA_COUNT;
+  }
+
+  /** Counts the shards whose primary reports no problem, such as that it cannot commit. */
+  public long countServingShards() {
+    return IntStream.range(0, countShards())
+        .filter(shard -> {
+          Replica primary = findPrimary(shard);
+          return primary != null && primary.problem().isEmpty();
+        })
+        .count();
   }
 
   /** Returns the shards with no primary, and the running processes that cannot serve. */

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.InvalidKeyException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
@@ -85,7 +86,7 @@ public final class CertificateIssuer {
               .filter(name -> renew || !hasValidCertificate(name) || !hasValidKey(name))
               .toList();
       for (String name : names) {
-        issueCertificate(name, validity);
+        issueCertificate(name, validity, renew);
       }
       return names;
     } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
@@ -113,7 +114,7 @@ public final class CertificateIssuer {
     }
   }
 
-  /** Applies the checks of a starting process. */
+  /** Returns false for a missing, empty or mismatched key. Throws if a key cannot be loaded. */
   private boolean hasValidKey(String name) {
     Path keyFile = secrets.getKeyFile(name);
     if (Files.exists(keyFile) && !Files.isReadable(keyFile)) {
@@ -122,9 +123,29 @@ public final class CertificateIssuer {
     try {
       var _ = new TlsIdentity(secrets.getCertificateFile(name), keyFile).createServerBuilder();
       return true;
-    } catch (SSLException | IllegalArgumentException _) {
-      return false;
+    } catch (SSLException | IllegalArgumentException e) {
+      if (keyFile.toFile().length() == 0 || e.getCause() instanceof InvalidKeyException) {
+        return false;
+      }
+      // It may be the certificate's key, encrypted or in another format.
+      throw new CommandException(
+          "cannot load %s; convert it to unencrypted PKCS #8, or move it away to get a new certificate: %s"
+              .formatted(keyFile, e.getMessage()),
+          e);
     }
+  }
+
+  /** A key without a valid certificate here may belong to a certificate elsewhere. */
+  private void backUpKey(String name) throws IOException {
+    Path keyFile = secrets.getKeyFile(name);
+    if (keyFile.toFile().length() == 0) {
+      return;
+    }
+    int number = 1;
+    while (Files.exists(Path.of(keyFile + ".old-" + number))) {
+      number++;
+    }
+    Files.move(keyFile, Path.of(keyFile + ".old-" + number));
   }
 
   private List<X509Certificate> readCertificates(String name)
@@ -140,10 +161,11 @@ public final class CertificateIssuer {
         createBuilder(name, name, keys, AUTHORITY_VALIDITY)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
+    backUpKey(Secrets.AUTHORITY_NAME);
     writeFiles(Secrets.AUTHORITY_NAME, builder, keys.getPrivate(), keys.getPrivate());
   }
 
-  private void issueCertificate(String name, Duration validity)
+  private void issueCertificate(String name, Duration validity, boolean renew)
       throws IOException, GeneralSecurityException, OperatorCreationException {
     Secrets.requirePrivateFile(secrets.getKeyFile(Secrets.AUTHORITY_NAME));
     X509CertificateHolder authority =
@@ -175,6 +197,9 @@ public final class CertificateIssuer {
                 false,
                 new JcaX509ExtensionUtils()
                     .createAuthorityKeyIdentifier(authority.getSubjectPublicKeyInfo()));
+    if (!renew) {
+      backUpKey(name);
+    }
     writeFiles(name, builder, keys.getPrivate(), authorityKey);
   }
 

@@ -122,6 +122,10 @@ public final class DataDirectory {
 
   /** Refuses root if another user runs this process: that user could not open root's new files. */
   public void requireSameUser() {
+    requireSameUser("start " + process.id());
+  }
+
+  private void requireSameUser(String action) {
     if (!System.getProperty("user.name").equals("root")) {
       return;
     }
@@ -131,7 +135,7 @@ public final class DataDirectory {
         String owner = Files.getOwner(file).getName();
         if (!owner.equals("root")) {
           throw new CommandException(
-              "%s belongs to user %s; start %s as that user".formatted(file, owner, process.id()));
+              "%s belongs to user %s; %s as that user".formatted(file, owner, action));
         }
         return;
       } catch (NoSuchFileException _) {
@@ -139,6 +143,23 @@ public final class DataDirectory {
       } catch (IOException e) {
         throw new CommandException("cannot read the owner of " + file + ": " + e, e);
       }
+    }
+  }
+
+  /**
+   * Refuses root before it changes the topology, secrets or faults that processes of another user
+   * read. An operator's copy whose secrets belong to root is not read by those.
+   */
+  public static void requireConfigUser(ClusterConfig config) {
+    Path secretFile = config.getSecrets().getClusterSecretFile();
+    try {
+      if (Files.exists(secretFile) && !Files.getOwner(secretFile).getName().equals("root")) {
+        config
+            .getProcessIds()
+            .forEach(id -> new DataDirectory(config, id).requireSameUser("run this command"));
+      }
+    } catch (IOException e) {
+      throw new CommandException("cannot read the owner of " + secretFile + ": " + e, e);
     }
   }
 

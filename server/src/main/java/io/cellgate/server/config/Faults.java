@@ -45,6 +45,7 @@ public record Faults(
    * to the process, so threads need the monitor.
    */
   public static synchronized <T> T callWithLock(ClusterConfig config, Supplier<T> update) {
+    DataDirectory.requireConfigUser(config);
     Path lockFile = config.getFile().resolveSibling("faults.lock");
     try (FileChannel channel = FileChannel.open(lockFile, CREATE, WRITE);
         FileLock _ = channel.lock()) {

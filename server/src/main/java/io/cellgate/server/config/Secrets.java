@@ -110,7 +110,7 @@ public record Secrets(Path directory) {
     return secret.getBytes(UTF_8);
   }
 
-  private Path getClusterSecretFile() {
+  Path getClusterSecretFile() {
     return directory.resolve("cluster.secret");
   }
 

@@ -44,7 +44,7 @@ function sumCounters(entry, namePattern) {
 }
 
 const countRefusals = (router) => sumCounters(router, REFUSAL_COUNTER_PATTERN);
-const hasPrimary = (replicas) => replicas.some((replica) => replica.role === "primary");
+const hasPrimary = (replicas) => replicas.some((replica) => replica.role === "primary" && !replica.problem);
 
 function renderSummary(shards) {
   const servingCount = shards.filter(hasPrimary).length;
@@ -52,7 +52,7 @@ function renderSummary(shards) {
   const maxLagMillis = Math.max(0, ...status.nodes.map((node) => node.lag_millis ?? 0));
   const primaries = status.replicas.filter((replica) => replica.role === "primary");
   const items = [
-    ["Shards with a primary", `${servingCount} / ${shards.length}`, servingCount < shards.length],
+    ["Shards with a serving primary", `${servingCount} / ${shards.length}`, servingCount < shards.length],
     ["Nodes up", `${formatCount(upCount)} / ${formatCount(status.nodes.length)}`, upCount < status.nodes.length],
     ["Highest lag", formatMillis(maxLagMillis), maxLagMillis > LAG_THRESHOLD_MILLIS],
     ["In-doubt PREPAREs", formatCount(sumValues(primaries.map((replica) => replica.in_doubt_count))), false],

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -40,16 +41,33 @@ class StatusAssemblerTest {
         .containsOnly(20_000L);
   }
 
+  @Test
+  void shardWhosePrimaryCannotCommitDoesNotCountAsServing() {
+    ClusterStatus status =
+        assembleStates(replica ->
+            switch (replica.id()) {
+              case "shard-0-a-0" -> createState(NodeStatus.Role.PRIMARY, 0, "");
+              case "shard-1-a-0" -> createState(NodeStatus.Role.PRIMARY, 0, "cannot commit");
+              default -> createState(NodeStatus.Role.REPLICA, 0, "");
+            });
+
+    assertThat(status.findPrimary(1)).isNotNull();
+    assertThat(status.countServingShards()).isEqualTo(1);
+  }
+
   private ClusterStatus assembleStatus(ToIntFunction<ReplicaSpec> getLagSeconds) {
+    return assembleStates(
+        replica -> createState(NodeStatus.Role.REPLICA, getLagSeconds.applyAsInt(replica), ""));
+  }
+
+  private ClusterStatus assembleStates(Function<ReplicaSpec, NodeStatus> getState) {
     ClusterConfig config = TestConfigs.createConfig(directory, 2);
     Map<String, AdminReply> replies = new HashMap<>();
     for (String id : config.getProcessIds()) {
       Map<String, NodeStatus> states =
           config.getTopology().getReplicas().stream()
               .filter(replica -> replica.nodeId().equals(id))
-              .collect(
-                  Collectors.toMap(
-                      ReplicaSpec::id, replica -> createState(getLagSeconds.applyAsInt(replica))));
+              .collect(Collectors.toMap(ReplicaSpec::id, getState));
       ServerStatus server = new ServerStatus("", states, Map.of(), null);
       replies.put(
           id,
@@ -58,10 +76,10 @@ class StatusAssemblerTest {
     return new StatusAssembler(config, replies, false).assembleStatus();
   }
 
-  private static NodeStatus createState(int lagSeconds) {
+  private static NodeStatus createState(NodeStatus.Role role, int lagSeconds, String problem) {
     long lagNanos = SECONDS.toNanos(lagSeconds);
     return new NodeStatus(
-        NodeStatus.Role.REPLICA,
+        role,
         1,
         SECONDS.toNanos(2000) - lagNanos,
         lagNanos,
@@ -75,6 +93,6 @@ class StatusAssemblerTest {
         0,
         List.of(),
         List.of(),
-        new ReplicationStatus(1, 0, true, false, false, 1, 1, 1, ""));
+        new ReplicationStatus(1, 0, true, false, false, 1, 1, 1, problem));
   }
 }

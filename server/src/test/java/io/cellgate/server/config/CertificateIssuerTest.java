@@ -14,6 +14,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Files of two authorities that an operator has mixed. */
 class CertificateIssuerTest {
@@ -71,6 +73,34 @@ class CertificateIssuerTest {
     copyKey(NAME);
     assertThat(issuer.issueCertificates(VALIDITY, false)).containsExactly(NAME);
     assertThat(issuer.issueCertificates(VALIDITY, false)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ENCRYPTED PRIVATE KEY", "EC PRIVATE KEY"})
+  void keepsAValidCertificateWhoseKeyCannotBeLoaded(String pemType) throws IOException {
+    Path keyFile = secrets.getKeyFile(NAME);
+    String key = "-----BEGIN %s-----\nMAA=\n-----END %s-----\n".formatted(pemType, pemType);
+    Files.writeString(keyFile, key);
+    String certificate = Files.readString(secrets.getCertificateFile(NAME));
+
+    assertThatThrownBy(() -> issuer.issueCertificates(VALIDITY, false))
+        .hasMessageContainingAll("operator.key", "unencrypted PKCS #8");
+
+    assertThat(keyFile).hasContent(key);
+    assertThat(secrets.getCertificateFile(NAME)).hasContent(certificate);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {NAME, Secrets.AUTHORITY_NAME})
+  void keepsEveryKeyWhoseCertificateIsMissing(String name) throws IOException {
+    for (int number = 1; number <= 2; number++) {
+      String key = Files.readString(secrets.getKeyFile(name));
+      Files.delete(secrets.getCertificateFile(name));
+
+      issuer.issueCertificates(VALIDITY, false);
+
+      assertThat(secrets.directory().resolve(name + ".key.old-" + number)).hasContent(key);
+    }
   }
 
   @Test
