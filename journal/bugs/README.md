@@ -3,7 +3,7 @@
 Model testers found these in 8202c94 and in its fixes. N is a bug with a reproduction on 8202c94. L, W, S, C, B and T come from older notes: lost data, wrong answers, security, crashes,
 broken promises and suspect tests. F is a later find of a tester, and X one that was made while fixing another.
 
-Of 253 files, 193 are fixed, 22 are open, 4 were not reproduced, and 34 break no promise.
+Of 296 files, 235 are fixed, 23 are open, 4 were not reproduced, and 34 break no promise.
 
 | Id | Bug | Verdict | Tests |
 |---|---|---|---|
@@ -133,7 +133,7 @@ Of 253 files, 193 are fixed, 22 are open, 4 were not reproduced, and 34 break no
 | [B18](B18-shared-nodes-not-run-at-full-load.md) | Shared nodes have never run at 400,000 reads/s | breaks no promise |  |
 | [B19](B19-no-upgrade-steps.md) | The deployment manual has no upgrade steps | fixed | `CompatibilityIT` |
 | [T1](T1-site-loss-scenario-loosened.md) | The site-loss scenario allowed six slow reads | fixed | `ResilienceScenarioTest` |
-| [T4](T4-simulated-scans-limited.md) | Simulated SQL statements were limited to 8 shards after a failure | breaks no promise |  |
+| [T4](T4-simulated-scans-limited.md) | Simulated SQL statements were limited to 8 shards after a failure | open | `SeedRunTest` |
 | [T5](T5-differential-test-loosened.md) | The differential test gained exclusions after each failing run | fixed | `DifferentialIT`, `MySqlDefectIT` |
 | [T6](T6-corrupted-file-test-changed.md) | `CorruptedFileIT` was changed after a failure | breaks no promise |  |
 | [T7](T7-power-loss-run-excuses-time.md) | The power-loss run passes only with the time without power excused | breaks no promise |  |
@@ -173,7 +173,7 @@ Of 253 files, 193 are fixed, 22 are open, 4 were not reproduced, and 34 break no
 | [F35](F35-parse-refusal-keeps-transaction.md) | A write that is refused before it is parsed keeps its transaction open | fixed | `EarlyRefusalTest` |
 | [F36](F36-savepoint-error-clears-commit-guard.md) | A failed savepoint statement lets the rest of a transaction commit | fixed | `SavepointAfterRollbackTest` |
 | [F37](F37-old-dump-does-not-restore.md) | A dump of the previous release does not restore | fixed | `LargeTableRestoreTest`, `TableDefinitionIT` |
-| [F38](F38-pooled-connection-refuses-writes.md) | A pooled MariaDB Connector/J connection refuses autocommit writes after 1213 | open | `PooledRollbackTest` |
+| [F38](F38-pooled-connection-refuses-writes.md) | A pooled connection refuses autocommit writes after 1213 without ROLLBACK | open | `PooledRollbackTest` |
 | [F39](F39-user-variable-rounded-to-time-column.md) | A user variable is rounded when it is compared with a TIME column | fixed | `TimeVariableTest` |
 | [F40](F40-wait-chain-deposes-primary.md) | A chain of 700 lock waits deposes the shard's primary | fixed | `WaitChainScenarioTest` |
 | [F41](F41-read-committed-scan-starves-beside-updates.md) | At READ COMMITTED a DELETE or FOR UPDATE starves beside unrelated updates | fixed | `ScanStarvationScenarioTest` |
@@ -190,7 +190,7 @@ Of 253 files, 193 are fixed, 22 are open, 4 were not reproduced, and 34 break no
 | [F56](F56-kill-reaches-another-router.md) | Behind a load balancer, a query timeout gives an error for a write that commits | fixed | `RemoteKillIT`, `ConnectionIdsTest` |
 | [F57](F57-open-duplicate-blocks-all-ddl.md) | One open transaction blocks all DDL, whose 1205 hides an implicit commit | fixed | `ImplicitCommitErrorTest`, `OpenDuplicateIT` |
 | [F58](F58-long-having-does-not-yield.md) | A long HAVING still holds a router's event loop | fixed | `EvaluationCostTest` |
-| [F59](F59-local-transaction-state-skips-commit.md) | With useLocalTransactionState=true, Connector/J skips COMMIT and ROLLBACK | open | `DiscardedRollbackTest` |
+| [F59](F59-local-transaction-state-skips-commit.md) | With useLocalTransactionState=true, Connector/J skips COMMIT and ROLLBACK | open | `StoredResultTest` |
 | [F60](F60-dump-without-autocommit-does-not-restore.md) | A dump with `--no-autocommit` does not restore a large table | open | `LargeRestoreIT` |
 | [F61](F61-certificates-reports-unusable-files.md) | `certificates` exits with 0 and leaves certificates that the authority does not verify | fixed | `CertificateIssuerTest` |
 | [F62](F62-drain-reports-unreached-process.md) | `drain` exits with 0 although a selected process did not answer | fixed | `DrainIT` |
@@ -205,11 +205,45 @@ Of 253 files, 193 are fixed, 22 are open, 4 were not reproduced, and 34 break no
 | [F71](F71-slow-disk-delays-all-commits.md) | One slow disk delays the commits of all shards | fixed | `RouterWritesScenarioTest` |
 | [F72](F72-router-pause-rolls-back-commits.md) | After a short pause of a router, cross-shard commits get 1213 | fixed | `OverduePrepareScenarioTest` |
 | [F73](F73-indexed-time-beside-variable.md) | An indexed TIME column equals no string that depends on a variable | fixed | `TimeVariableTest` |
-| [F80](F80-storage-outage-exits-all-nodes.md) | A storage outage in which stat fails too makes every node exit | open | `LogOpenerTest` |
+| [F80](F80-storage-outage-exits-all-nodes.md) | A storage outage in which stat fails too makes every node exit | fixed | `StorageErrorIT` |
 | [F81](F81-bad-sector-stops-site-rebuild.md) | One bad sector on the preferred primary stops the rebuild of a site | fixed | `MediaErrorElectionIT` |
-| [F82](F82-resumed-router-serves-dropped-account.md) | A resumed router runs the reads and writes of a dropped account | open | `StaleAccountTest` |
+| [F82](F82-resumed-router-serves-dropped-account.md) | A resumed router runs the reads and writes of a dropped account | fixed | `StaleAccountTest`, `AccountFreshnessTest`, `PausedRouterAccountIT` |
 | [F83](F83-slow-router-holds-frame-reservations.md) | A router behind a slow link blocks the other sites' writes | fixed | `RequestBuffersTest` |
-| [F84](F84-returning-holder-serves-discarded-writes.md) | An export that resumes after a forced recovery completes with the discarded writes | open | `ForcedRecoveryScenarioTest` |
+| [F84](F84-returning-holder-serves-discarded-writes.md) | An export that resumes after a forced recovery completes with the discarded writes | fixed | `ExportRecoveryIT`, `ForcedRecoveryScenarioTest` |
+| [F85](F85-queued-writes-commit-after-rollback.md) | Queued writes commit after their transaction was rolled back | fixed | `QueuedStatementsTest`, `PooledRollbackTest`, `RollbackErrorTest` |
+| [F86](F86-show-warnings-reports-rollback.md) | SHOW WARNINGS still reports a rollback after a committed write | fixed | `ShowWarningsMemoryTest` |
+| [F87](F87-parameter-type-outlasts-alter.md) | An earlier parameter's type outlasts ALTER TABLE | fixed | `ParameterHistoryTest` |
+| [F88](F88-reader-conflict-after-failed-first-select.md) | A transaction that has only read gets 1213 after its first SELECT failed | fixed | `FailedFirstReadScenarioTest` |
+| [F89](F89-export-mixes-two-jobs.md) | An export has rows of another cut if an earlier export to the same path still runs | fixed | `ExportDirectoryIT` |
+| [F90](F90-late-kill-interrupts-later-statement.md) | A forwarded KILL QUERY interrupts a statement that follows its 9004 | fixed | `RemoteKillIT` |
+| [F91](F91-dead-connections-abort-restarted-router.md) | The dead connections of a router roll back transactions of its next process | fixed | `RequestBuffersTest` |
+| [F92](F92-abandoned-history-wins-election.md) | One node from an abandoned history erases or stops four verified replicas | fixed | `AbandonedHistoryTest` |
+| [F93](F93-restore-repeats-generated-ids.md) | After all nodes are restored, running routers generate duplicate ids | fixed | `RestoredCounterIT` |
+| [F94](F94-router-pause-rolls-back-readers.md) | A router's pause of 1.3 s gives 1213 to transactions that have only read | open | `RouterPauseScenarioTest` |
+| [F95](F95-export-worker-resumes-without-option.md) | A worker above 0 resumes an earlier export without `--resume` | fixed | `ExportWorkerRestartIT` |
+| [F96](F96-down-misses-process-with-moved-directory.md) | `cluster down` exits with 0 and leaves a node running whose directory was moved | fixed | `MovedDirectoryIT` |
+| [F97](F97-root-start-after-crash-blocks-service-account.md) | A start as root after a crash blocks the service account | fixed | `DataDirectoryTest` |
+| [F98](F98-certificates-keeps-missing-or-mismatched-key.md) | `certificates` exits with 0 and keeps a missing or mismatched key | fixed | `CertificateIssuerTest` |
+| [F99](F99-refused-commit-keeps-locks.md) | A COMMIT that a node refuses for memory keeps its locks | fixed | `RefusedCommitScenarioTest` |
+| [F100](F100-ddl-in-doubt-locks-out-accounts.md) | DDL in doubt locks every account but root out of all shards | fixed | `AccountFreshnessTest` |
+| [F101](F101-pinned-outcomes-stop-healthy-shards.md) | Outcomes that a shard without quorum pins stop writes on healthy shards | fixed | `AllocationScenarioTest` |
+| [F102](F102-released-ids-block-inserts.md) | After a node's restart, inserts with generated ids wait for each other | fixed | `IdCounterTest` |
+| [F103](F103-nested-transaction-leaves-refusal.md) | After 1213 in a nested TypeORM transaction, its pooled connection refuses writes | fixed | `NestedTransactionTest` |
+| [F104](F104-uuid-beside-integer-refused.md) | `WHERE id = ? OR uuid = ?` is refused for 6% of UUIDs | fixed | `ValuesIT` |
+| [F105](F105-time-variable-under-or.md) | An optional `TIME` filter with a variable matches rows that MySQL does not | fixed | `ValuesIT` |
+| [F106](F106-one-row-left-join-rounds.md) | A grouped `LEFT JOIN` of one row rounds a quotient that MySQL does not | fixed | `ValuesIT` |
+| [F107](F107-execute-follows-rollback.md) | MariaDB's Node connector sends a queued write after ROLLBACK | fixed | `QueuedStatementsTest` |
+| [F108](F108-failed-update-stops-inserts.md) | An UPDATE that cannot read the counter stops the table's inserts | fixed | `IdCounterTest` |
+| [F109](F109-restarted-primary-needs-counter.md) | Inserts on a restarted primary need the counter's shard | open | `IdCounterTest` |
+| [F112](F112-cast-of-case-reads-text.md) | A `CAST` of a `CASE` to a number reads the text of a date, time or `ENUM` | fixed | `ValuesIT` |
+| [F116](F116-down-kills-another-cluster.md) | `cluster down` kills the processes of another cluster | fixed | `MovedDirectoryIT` |
+| [F117](F117-arriving-replies-end-router.md) | Concurrent `SELECT DISTINCT` over rows of 10 MB end a router | fixed | `RouterLimitsIT`, `RequestBuffersTest`, `LargeRowsTest` |
+| [F120](F120-certificates-overwrites-unparsed-key.md) | `certificates` overwrites a matching key that it cannot parse | fixed | `CertificateIssuerTest` |
+| [F121](F121-root-commands-block-service-account.md) | Root's refused `cluster up`, or its `fault`, blocks the service account | fixed | `ServiceAccountIT` |
+| [F122](F122-full-router-raises-no-alert.md) | A router that refuses every login raises no alert | fixed | `RouterLimitsIT` |
+| [F123](F123-status-counts-stalled-primary.md) | The summary of `cluster status` misses a shard that full disks stop | fixed | `StatusAssemblerTest` |
+| [F124](F124-verified-replicas-block-forced-recovery.md) | Verified replicas that missed a forced recovery block the election, and `force-recovery` too | fixed | `AbandonedHistoryTest` |
+| [F125](F125-position-jump-makes-restarted-node-unverified.md) | A jump of positions while a node is down makes it restart unverified | open | `PositionJumpDuringRestartTest` |
 | [X-commit](X-commit-damaged-index-is-omitted.md) | A dump or TRUNCATE during an index rebuild loses the index | fixed | `CatalogRepairTest` |
 | [X-commit](X-commit-duplicate-from-truncated-row.md) | An INSERT gets 1062 from a truncated row, and its transaction commits | fixed | `SchemaChangeScenarioTest` |
 | [X-export](X-export-old-checkpoint-is-unchecked.md) | A checkpoint of an earlier release resumes with a damaged MANIFEST | fixed | `RetainedSnapshotTest` |
@@ -221,6 +255,7 @@ Of 253 files, 193 are fixed, 22 are open, 4 were not reproduced, and 34 break no
 | [X-identity](X-identity-undrain-reports-success.md) | `undrain` succeeds although a process stays drained | fixed | `DrainIT` |
 | [X-node](X-node-nested-merge-cursors.md) | A scan nests one cursor for each looked-up commit | fixed | `CommittedPreparesTest` |
 | [X-nodes](X-nodes-buffers-of-all-connections.md) | Arriving requests and queued replies end a node | fixed | `RequestBuffersTest`, `CallTest`, `HeldResultScenarioTest` |
+| [X-nodes](X-nodes-collation-keys.md) | Collation keys of large strings stall nodes and depose primaries | fixed | `ValueBudgetTest`, `CollatedMatcherTest`, `CollationTest` |
 | [X-nodes](X-nodes-limits-per-replica.md) | Waiting reads and commit outcomes are in no budget of the node | fixed | `CatchUpMemoryScenarioTest` |
 | [X-nodes](X-nodes-overlays-stall-event-loop.md) | Slow scans that start after a large cross-shard commit stall nodes | fixed | `VersionStoreTest` |
 | [X-nodes](X-nodes-prepares-in-doubt.md) | PREPAREs in doubt fill the budget of healthy shards | open | `OverduePrepareScenarioTest` |
@@ -228,11 +263,13 @@ Of 253 files, 193 are fixed, 22 are open, 4 were not reproduced, and 34 break no
 | [X-nodes](X-nodes-shared-holders-depose-primary.md) | Many waiters behind many shared locks depose the primary | fixed | `SharedHoldersScenarioTest` |
 | [X-nodes](X-nodes-transfer-fails-in-last-flush.md) | A state transfer that fails in its last flush keeps its files | fixed | `StateTransferTest` |
 | [X-nodes](X-nodes-transfer-onto-full-disk.md) | A state transfer that does not fit fills the disk every second | fixed | `StateTransferTest` |
+| [X-nodes](X-nodes-uncharged-allocations.md) | Some allocations of a node are charged late or never | fixed | `AllocationScenarioTest`, `ProbeMemoryTest` |
 | [X-nodes](X-nodes-uncharged-page-work.md) | Three kinds of work are charged to no page | fixed | `PageCostTest` |
 | [X-reads](X-reads-in-doubt-row-gives-lock-timeout.md) | A plain SELECT on primaries gets 1205 for a row in doubt | fixed | `InDoubtReadTest` |
 | [X-recovery](X-recovery-deleted-open-table-files.md) | Deleted table files fail checkpoints, but start no rebuild | breaks no promise |  |
 | [X-recovery](X-recovery-descriptor-shortage-deletes-snapshots.md) | A shortage of descriptors at start deletes retained snapshots | fixed | `EngineErrorsTest` |
 | [X-recovery](X-recovery-failed-stat-deletes-generation.md) | A failed stat of ACTIVE deletes the real generation | fixed | `EngineErrorsTest` |
+| [X-recovery](X-recovery-reopened-replica-is-unverified.md) | A replica that reopens after EIO is unverified, so with a site down its shard has no primary | fixed | `MediaErrorElectionIT` |
 | [X-recovery](X-recovery-restart-or-snapshot-hides-conflict.md) | A reverted majority overwrites an intact replica after a restart, by a snapshot or in a reused term | fixed | `RevertedMajorityTest` |
 | [X-recovery](X-recovery-root-start-blocks-service-account.md) | A start as root blocks the service account's next start | fixed | `RollbackRecordOwnerTest` |
 | [X-recovery](X-recovery-storage-outage-empties-shard.md) | An outage of shared storage empties all replicas of a shard | fixed | `StorageOutageIT` |
@@ -240,10 +277,13 @@ Of 253 files, 193 are fixed, 22 are open, 4 were not reproduced, and 34 break no
 | [X-recovery](X-recovery-unowned-engine-is-adopted.md) | A foreign engine of an earlier release is adopted if the log lacks its last entry | fixed | `UnownedEngineIT` |
 | [X-recovery](X-recovery-unsynced-directories.md) | New directories are not synced into their parents | fixed | `EngineErrorsTest` |
 | [X-replication](X-replication-future-position.md) | A peer's position far in the future is trusted | breaks no promise | `FuturePositionTest` |
+| [X-replication](X-replication-running-follower-joins-histories.md) | A running follower joins two histories of a reverted primary | fixed | `ConsensusTest` |
+| [X-restore](X-restore-backups-of-different-times.md) | A whole cluster that is restored from backups of different times keeps half of a transaction | breaks no promise |  |
 | [X-routers](X-routers-certificate-start-time.md) | A wall clock that is a day behind refuses all peers over TLS | fixed | `MutualTlsTest` |
 | [X-routers](X-routers-concurrent-fault-commands.md) | Concurrent `fault` commands remove each other's faults | fixed | `ConcurrentFaultsIT` |
 | [X-routers](X-routers-expired-certificates.md) | Certificates expire without a warning | breaks no promise |  |
 | [X-routers](X-routers-small-allocations.md) | Many connections end or block a router with small allocations | fixed | `ConnectionMemoryTest`, `ClientMemoryTest` |
+| [X-routers](X-routers-uncharged-allocations.md) | Computed values, small payloads and login data end a router | fixed | `RouterLimitsIT`, `ValueBudgetTest`, `RetainedPayloadTest`, `CatalogRefreshTest` |
 | [X-schema](X-schema-id-waiter-gets-outdated-error.md) | A waiter for an id range gets the 1412 of an outdated statement | fixed | `SharedCatalogTest` |
 | [X-schema](X-schema-large-drop-exceeds-prepare-budget.md) | DROP DATABASE with many tables gets 1197 | breaks no promise |  |
 | [X-session](X-session-commit-after-unseen-rollback.md) | COMMIT succeeds after a rollback that the application never saw | fixed | `DiscardedRollbackTest` |
@@ -255,7 +295,10 @@ Of 253 files, 193 are fixed, 22 are open, 4 were not reproduced, and 34 break no
 | [X-session](X-session-savepoint-error-ends-lost-transaction.md) | After a failed SAVEPOINT, the rest of a lost transaction commits | fixed | `SavepointAfterRollbackTest` |
 | [X-session](X-session-savepoint-names-keep-accents.md) | ROLLBACK TO chooses another savepoint than MySQL | fixed | `SavepointNameTest` |
 | [X-session](X-session-show-warnings-looks-like-rollback.md) | SHOW WARNINGS reports a rollback after a committed write | fixed | `ConnectionMemoryTest` |
+| [X-sql](X-sql-nullif-as-number-in-another-collation.md) | NULLIF of a date is its year as a number, in another collation of the connection | fixed | `ValuesIT` |
+| [X-sql](X-sql-test-fails-without-mysql.md) | `bin/mvn verify` fails without MySQL | fixed | `OpenDifferenceIT` |
 | [X-sql](X-sql-values-of-leads.md) | LOCATE, a TIME beside a variable, and skipped ids differ from MySQL | fixed | `ValuesIT` |
+| [X-sql](X-sql-values-of-seeds.md) | Eight forms from the differential test give other values or types than MySQL | fixed | `ValuesIT` |
 | [X-status](X-status-index-out-of-range.md) | A message with a shard or replica index that is out of range halts the process | fixed | `MalformedMessageIT` |
 | [X-status](X-status-stopped-replica-is-starting.md) | A replica that stays stopped is reported as starting | fixed | `HistoryConflictIT` |
 | [X-verify](X-verify-default-rate-overloads-256-shards.md) | `verify` at its default rate fails on 256 shards | breaks no promise |  |
