@@ -10,6 +10,6 @@ On the idle cluster, single-row writes to the other shards waited 50 s and got 9
 **Fix.** The budget, an eighth of the heap, now applies to the outcomes of the last 25 s. All together may take half as much again. In the tester's script 11 of 11 writes then succeeded, with as many pinned outcomes as before (one run).
 Exempting single-shard writes was not chosen: a node does not know that a transaction spans shards until it commits.
 
-`writesWaitWhileUnconfirmedOutcomesFillTheirBudget` now requires the new total, with the same tolerance.
+`writesWaitWhileUnconfirmedOutcomesFillTheirBudget` now requires the new total, with the same tolerance. A second model read that change. It noted that the new test checks the lower limit only loosely.
 
 **Cost.** Up to a sixteenth of the heap more. If further shards lose their quorum, each time under a load that fills the rest of the budget, writes still wait until one returns.

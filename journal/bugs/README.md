@@ -3,7 +3,7 @@
 Model testers found these in 8202c94 and in its fixes. N is a bug with a reproduction on 8202c94. L, W, S, C, B and T come from older notes: lost data, wrong answers, security, crashes,
 broken promises and suspect tests. F is a later find of a tester, and X one that was made while fixing another.
 
-Of 296 files, 235 are fixed, 23 are open, 4 were not reproduced, and 34 break no promise.
+Of 298 files, 235 are fixed, 25 are open, 4 were not reproduced, and 34 break no promise.
 
 | Id | Bug | Verdict | Tests |
 |---|---|---|---|
@@ -244,6 +244,8 @@ Of 296 files, 235 are fixed, 23 are open, 4 were not reproduced, and 34 break no
 | [F123](F123-status-counts-stalled-primary.md) | The summary of `cluster status` misses a shard that full disks stop | fixed | `StatusAssemblerTest` |
 | [F124](F124-verified-replicas-block-forced-recovery.md) | Verified replicas that missed a forced recovery block the election, and `force-recovery` too | fixed | `AbandonedHistoryTest` |
 | [F125](F125-position-jump-makes-restarted-node-unverified.md) | A jump of positions while a node is down makes it restart unverified | open | `PositionJumpDuringRestartTest` |
+| [F126](F126-malformed-integer-with-competing-index.md) | Malformed text for an integer finds other rows than in MySQL when indexes compete | open | `OpenDifferenceIT` |
+| [F127](F127-slow-site-holds-reply-reservations.md) | Large replies from a slow site delay a router's local reads | open | `RequestBuffersTest` |
 | [X-commit](X-commit-damaged-index-is-omitted.md) | A dump or TRUNCATE during an index rebuild loses the index | fixed | `CatalogRepairTest` |
 | [X-commit](X-commit-duplicate-from-truncated-row.md) | An INSERT gets 1062 from a truncated row, and its transaction commits | fixed | `SchemaChangeScenarioTest` |
 | [X-export](X-export-old-checkpoint-is-unchecked.md) | A checkpoint of an earlier release resumes with a damaged MANIFEST | fixed | `RetainedSnapshotTest` |

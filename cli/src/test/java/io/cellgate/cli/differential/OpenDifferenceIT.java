@@ -6,6 +6,8 @@ import io.cellgate.cli.harness.MySqlServer;
 import io.cellgate.cli.harness.ProtocolClient;
 import io.cellgate.cli.harness.TestCluster;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -340,6 +342,39 @@ class OpenDifferenceIT {
       withExceptions = AssertionFailedError.class)
   void quotientBesideTextAsDoubleAgrees() {
     checkAgreement("SELECT CAST(IF(id, id / 3, 'a') AS DOUBLE) FROM shifts WHERE id = 1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "W9: the result is empty, where MySQL eliminates NOT and compares as times",
+      withExceptions = AssertionFailedError.class)
+  void doublyNegatedEqualityOfIndexedTimeAgrees() {
+    checkAgreement("SELECT id FROM shifts WHERE NOT NOT starts = @starts");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "W9: the result is empty, where MySQL eliminates NOT and compares as times",
+      withExceptions = AssertionFailedError.class)
+  void negatedAlternativesOfIndexedTimeAgree() {
+    checkAgreement("SELECT id FROM shifts WHERE NOT (starts NOT IN (@starts) OR id IS NULL)");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F126: the rounded parameter finds a row, where MySQL uses another index",
+      withExceptions = AssertionFailedError.class)
+  void malformedParameterBesideCompetingIndexAgrees() throws Exception {
+    String rows =
+        IntStream.range(0, 600)
+            .mapToObj(id -> "(%d, %d, 0)".formatted(id, id))
+            .collect(Collectors.joining(", "));
+    for (ProtocolClient client : List.of(mysql, cellgate)) {
+      client.requireSuccess(
+          "CREATE TABLE posts (id INT PRIMARY KEY, author BIGINT, score INT, KEY (author))");
+      client.requireSuccess("INSERT INTO posts VALUES " + rows);
+    }
+    checkAgreement("SELECT id FROM posts WHERE author = ? AND id IN (2, 3, 4) with STRING:1.9.3");
   }
 
   private void checkAgreement(String statement) {

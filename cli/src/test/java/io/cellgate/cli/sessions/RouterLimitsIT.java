@@ -191,9 +191,13 @@ class RouterLimitsIT {
         "the rows of closed connections are released", () -> findErrorCode(connection, query) == 0);
   }
 
-  /** These connections log in, because a socket that does not is closed for a new one after 1 s. */
   @Test
   void connectionsBeyondDescriptorLimitAreRefused() {
+    connectUntilRefused();
+  }
+
+  /** These connections log in, because a socket that does not is closed for a new one after 1 s. */
+  private void connectUntilRefused() {
     assertThatThrownBy(
             () -> {
               for (int index = 0; index < DESCRIPTOR_LIMIT; index++) {
@@ -207,7 +211,7 @@ class RouterLimitsIT {
 
   @Test
   void fullRouterRaisesADocumentedAlertAndStaysReady() throws IOException {
-    connectionsBeyondDescriptorLimitAreRefused();
+    connectUntilRefused();
     String page = Files.readString(Path.of("../docs/monitoring.md"));
 
     ClusterStatus.Router status = cluster.getStatus().routers().getFirst();

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All connections on which a node receives requests share one budget. */
 @Timeout(120)
@@ -46,8 +47,14 @@ class RequestBuffersTest {
 
   @BeforeEach
   void startNode() throws IOException {
+    startNode("node", "a");
+    peers.put("local", new Peer("local", "a", "127.0.0.1", 0, Set.of(), 0));
+    peers.put("remote", new Peer("remote", "b", "127.0.0.1", 0, Set.of(), 0));
+  }
+
+  private void startNode(String id, String site) throws IOException {
     NettyNetwork node =
-        new NettyNetwork(loop, createCredentials("node"), InstanceRegistry.NONE, LIMIT_BYTES);
+        new NettyNetwork(loop, createCredentials(id), InstanceRegistry.NONE, LIMIT_BYTES);
     node.listen(
         Service.SHARD,
         connection -> {
@@ -55,9 +62,7 @@ class RequestBuffersTest {
           return createHandler(requestSizes);
         });
     int port = node.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
-    peers.put("node", new Peer("node", "a", "127.0.0.1", port, Set.of(), 0));
-    peers.put("local", new Peer("local", "a", "127.0.0.1", 0, Set.of(), 0));
-    peers.put("remote", new Peer("remote", "b", "127.0.0.1", 0, Set.of(), 0));
+    peers.put(id, new Peer(id, site, "127.0.0.1", port, Set.of(), 0));
   }
 
   @AfterEach
@@ -228,6 +233,41 @@ class RequestBuffersTest {
       assertThat(List.of(replySizes.take(), replySizes.take()))
           .containsExactlyInAnyOrder(CLOSED, FRAME_BYTES);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F127: two slow nodes of another site reserve the whole budget of replies",
+      withExceptions = AssertionError.class)
+  void unfinishedRepliesOfASlowSiteLeaveRoomForALocalReply() throws Exception {
+    int frameBytes = LIMIT_BYTES / 2;
+    byte[] header = new ByteWriter().writeInt(frameBytes).toByteArray();
+    RequestBuffers buffers = new RequestBuffers(LIMIT_BYTES);
+    for (String id : List.of("slow-0", "slow-1")) {
+      startNode(id, "b");
+    }
+    NettyNetwork router = new NettyNetwork(loop, createCredentials("local"));
+    router.setReplyBuffers(buffers);
+    for (String id : List.of("slow-0", "slow-1", "node")) {
+      Connection client =
+          loop.callAndWait(() -> router.connect(id, Service.SHARD, createHandler(replySizes)));
+      sendMessage(client, 0);
+      var _ = requestSizes.take();
+      NettyConnection server = (NettyConnection) accepted.take();
+      if (id.equals("node")) {
+        sendMessage(server, frameBytes);
+      } else {
+        var _ =
+            loop.callAndWait(
+                () -> server.getChannel().writeAndFlush(Unpooled.wrappedBuffer(header)));
+        while (!buffers.hasReservation((NettyConnection) client)) {
+          Thread.sleep(1);
+        }
+      }
+    }
+
+    assertThat(replySizes.poll(2 * Connection.LIVENESS_TIMEOUT_NANOS, NANOSECONDS))
+        .isEqualTo(frameBytes);
   }
 
   private NettyConnection openConnection(String id) throws InterruptedException {
