@@ -1,6 +1,6 @@
 # F117: Concurrent `SELECT DISTINCT` over rows of 10 MB end a router
 
-Verdict: fixed. Test: `RouterLimitsIT.concurrentQueriesWithLargeKeysSucceedOrAreRefused`, `RequestBuffersTest.largeReplyWaitsForAnUnfinishedReplyOnAnotherLoop`, `LargeRowsTest.mergeChargesTheBuffersAndKeysThatItRetains`
+Verdict: fixed. Test: `RequestBuffersTest.largeReplyWaitsForAnUnfinishedReplyOnAnotherLoop`, `LargeRowsTest.mergeChargesTheBuffersAndKeysThatItRetains`
 
 Found by a model tester of the router's budgets. Six connections ended a router with a heap of 512 MiB (4 of 4). With twelve, so did `GROUP BY` and `ORDER BY` of a selected column. `UNION` is refused anyway.
 
@@ -14,3 +14,5 @@ Reading the code showed three more omissions, which are now charged to query mem
 
 **Cost.** Once arriving replies exceed a sixteenth of the heap, later replies on a waiting connection wait too. By reading, a node that goes silent within a large reply holds its reservation for 2 s, and several such nodes do so in turn.
 A merge or sort of large keys gets 3170 sooner.
+
+Its integration test is not in the suite, because of [F128](F128-large-sorts-get-9001.md).

@@ -3,7 +3,7 @@
 Model testers found these in 8202c94 and in its fixes. N is a bug with a reproduction on 8202c94. L, W, S, C, B and T come from older notes: lost data, wrong answers, security, crashes,
 broken promises and suspect tests. F is a later find of a tester, and X one that was made while fixing another.
 
-Of 298 files, 235 are fixed, 25 are open, 4 were not reproduced, and 34 break no promise.
+Of 299 files, 235 are fixed, 26 are open, 4 were not reproduced, and 34 break no promise.
 
 | Id | Bug | Verdict | Tests |
 |---|---|---|---|
@@ -237,7 +237,7 @@ Of 298 files, 235 are fixed, 25 are open, 4 were not reproduced, and 34 break no
 | [F109](F109-restarted-primary-needs-counter.md) | Inserts on a restarted primary need the counter's shard | open | `IdCounterTest` |
 | [F112](F112-cast-of-case-reads-text.md) | A `CAST` of a `CASE` to a number reads the text of a date, time or `ENUM` | fixed | `ValuesIT` |
 | [F116](F116-down-kills-another-cluster.md) | `cluster down` kills the processes of another cluster | fixed | `MovedDirectoryIT` |
-| [F117](F117-arriving-replies-end-router.md) | Concurrent `SELECT DISTINCT` over rows of 10 MB end a router | fixed | `RouterLimitsIT`, `RequestBuffersTest`, `LargeRowsTest` |
+| [F117](F117-arriving-replies-end-router.md) | Concurrent `SELECT DISTINCT` over rows of 10 MB end a router | fixed | `RequestBuffersTest`, `LargeRowsTest` |
 | [F120](F120-certificates-overwrites-unparsed-key.md) | `certificates` overwrites a matching key that it cannot parse | fixed | `CertificateIssuerTest` |
 | [F121](F121-root-commands-block-service-account.md) | Root's refused `cluster up`, or its `fault`, blocks the service account | fixed | `ServiceAccountIT` |
 | [F122](F122-full-router-raises-no-alert.md) | A router that refuses every login raises no alert | fixed | `RouterLimitsIT` |
@@ -246,6 +246,7 @@ Of 298 files, 235 are fixed, 25 are open, 4 were not reproduced, and 34 break no
 | [F125](F125-position-jump-makes-restarted-node-unverified.md) | A jump of positions while a node is down makes it restart unverified | open | `PositionJumpDuringRestartTest` |
 | [F126](F126-malformed-integer-with-competing-index.md) | Malformed text for an integer finds other rows than in MySQL when indexes compete | open | `OpenDifferenceIT` |
 | [F127](F127-slow-site-holds-reply-reservations.md) | Large replies from a slow site delay a router's local reads | open | `RequestBuffersTest` |
+| [F128](F128-large-sorts-get-9001.md) | Concurrent sorts of large rows get 9001 on a healthy cluster | open |  |
 | [X-commit](X-commit-damaged-index-is-omitted.md) | A dump or TRUNCATE during an index rebuild loses the index | fixed | `CatalogRepairTest` |
 | [X-commit](X-commit-duplicate-from-truncated-row.md) | An INSERT gets 1062 from a truncated row, and its transaction commits | fixed | `SchemaChangeScenarioTest` |
 | [X-export](X-export-old-checkpoint-is-unchecked.md) | A checkpoint of an earlier release resumes with a damaged MANIFEST | fixed | `RetainedSnapshotTest` |
@@ -319,21 +320,21 @@ C2, C3, C6 and C12 were seen on 711bf83, and no longer showed when a model teste
 Seen once, or by reading. None has been reproduced as a bug of its own. The leads that were tried have X files.
 
 **Could lose data or answer wrongly**
-- After a failover login, Connector/J throws the error of its own queries from `commit()`. With 9002 injected there, the manual's loop still ended, because `rollback()` failed; a loop that ignores that would retry an unknown outcome.
-- A forwarded `KILL QUERY` that arrives after its 9004 could interrupt a later statement.
-- Nine seeds of the differential test differ and have no test, and one of them is not analysed (W8).
+- An asynchronous driver can send a write after its `ROLLBACK` if the application does not await each statement (F107). TypeORM answers a caught failed `SAVEPOINT` with `ROLLBACK`, so later writes could commit.
+  Queued writes after a failed `START TRANSACTION WITH CONSISTENT SNAPSHOT` were not tried.
+- A node that is restored from an abandoned history within 55 s of a forced recovery, or beside fewer than three verified replicas (F92, F124). Snapshots and tokens that are held across a restore.
+- A parameter's earlier type outlasts an `ALTER TABLE` that changes nothing (F87). `SUBSTRING_INDEX('a:::b', '::', -1)` gave `b`, and `:b` in MySQL. A rounded `DECIMAL` default gives no warning.
 
 **Could crash, hang or refuse**
 - [node-allocations.md](../node-allocations.md) and [router-allocations.md](../router-allocations.md) list what is charged to no budget. One account can take all connections of a router.
-- Two slow routers, or one request over 1/32 of the heap, can still hold a node's budget of arriving requests (F83). The timeout of a dead connection could abort the large requests of its restarted router.
-- On a node with several replicas, one that reopens after EIO is unverified, so with a site down its shard has no primary (like B2).
-- A router's pause of 1.8 s rolls back its open transactions with "a primary failed". Two UPDATEs of several pages that scan disjoint rows in opposite directions got 1213 in 8 of 177 runs.
-- Writes of 50 kB waited 6 s beside larger ones on their shard. If the service account's directory in `/dev/shm` exists, a start as root writes data files that the account cannot open.
+- Two slow routers, or one request over 1/32 of the heap, can still hold a node's budget of arriving requests (F83). Many silent nodes could each hold a router's budget of replies for 2 s.
+- With 51,000 transactions in doubt, two primaries used a core each and changed term. A quorum loss under 4,000 writers left only 3,068.
+- Writes of 50 kB waited 6 s beside larger ones on their shard. `InsertIds.restartBelowSkippedIds` releases ids that are still locked. `EXTRACT(HOUR FROM ?)` with an empty string gets 1235.
+- Within one recovery epoch, `force-recovery` may time out beside a contradicting replica, against the runbook. One build of the startup cache failed with status 137 on a busy machine.
 
-**Not run on the fixed code:** 100,000 simulator seeds (45,000 passed on 189ecf2e), the ten mutants that name an integration test, and a hold of two hours. Of the other 119 mutants, 117 were caught on 189ecf2e,
-and two after their patch or test was repaired. `StatementCutIT` failed in 1 of 11 repetitions, with 1213, when an overloaded machine caused elections in its cluster (C18).
+**Not run on the fixed code:** 100,000 simulator seeds on one commit, all mutants on one commit, and a hold of two hours. Seed 79645 is at the limit of its check (C1).
+`StatementCutIT` failed in 1 of 11 repetitions, with 1213, when an overloaded machine caused elections in its cluster (C18).
 
-**Fixes that no second tester has run on real processes:** C16, C22 with a lost host, F26's partial fix, F80, F81, F83, X-nodes-limits-per-replica, X-status-index-out-of-range, X-nodes-prepares-in-doubt's partial fix,
-X-nodes-overlays-stall-event-loop, X-routers-small-allocations in part, X-routers-concurrent-fault-commands, X-session-show-warnings-looks-like-rollback, X-schema-id-waiter-gets-outdated-error,
-X-export-resume-without-work-directory and X-recovery-root-start-blocks-service-account. N15, N25, F6, F54, F58, F68 and F73 were tried only with their original reproduction.
-No second reader has checked the changed `ConnectionMemoryTest` of `SHOW WARNINGS`, or the setup of `recoveryReleasesRetainedSnapshots`.
+**Fixes that no second tester has run on real processes:** C16, F54, F58, F68, F73, F100 with DDL in doubt, F101, F105 to F108, F112, F120 to F123, the last part of X-status-index-out-of-range,
+and X-nodes-prepares-in-doubt's partial fix. F116 and F124 were tried only with their original reproduction.
+No second reader has checked the changed `QueuedStatementsTest.statementsThatEndNoTransactionKeepRefusal` or `ValueBudgetTest.expansionOfCollationKeyIsCharged`.

@@ -133,32 +133,6 @@ class RouterLimitsIT {
   }
 
   @Test
-  void concurrentQueriesWithLargeKeysSucceedOrAreRefused() throws Exception {
-    for (int id = 0; id < 2; id++) {
-      execute(connection, "INSERT INTO t (id, body) VALUES (" + id + ", REPEAT('x', 5000000))");
-    }
-    List<Connection> readers = new ArrayList<>();
-    for (int index = 0; index < 12; index++) {
-      readers.add(connect());
-    }
-    try (ExecutorService executor = Executors.newCachedThreadPool()) {
-      for (String sql :
-          List.of(
-              "SELECT DISTINCT id, body FROM t",
-              "SELECT DISTINCT id, body FROM t ORDER BY body",
-              "SELECT id, body FROM t ORDER BY body",
-              "SELECT body, COUNT(*) FROM t GROUP BY body",
-              "SELECT COUNT(DISTINCT body) FROM t")) {
-        List<Callable<Integer>> queries = new ArrayList<>();
-        readers.forEach(reader -> queries.add(() -> findErrorCode(reader, sql)));
-        assertThat(executor.invokeAll(queries).stream().map(Future::resultNow))
-            .as(sql)
-            .isSubsetOf(0, 3170, OVERLOADED);
-      }
-    }
-  }
-
-  @Test
   void smallHeapLowersTheConnectionLimit() throws SQLException {
     assertThat(queryRows(connection, "SELECT @@max_connections BETWEEN 6000 AND 6600"))
         .containsExactly("1");

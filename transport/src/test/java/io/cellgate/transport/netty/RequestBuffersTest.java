@@ -240,7 +240,7 @@ class RequestBuffersTest {
       value = "F127: two slow nodes of another site reserve the whole budget of replies",
       withExceptions = AssertionError.class)
   void unfinishedRepliesOfASlowSiteLeaveRoomForALocalReply() throws Exception {
-    int frameBytes = LIMIT_BYTES / 2;
+    int frameBytes = LIMIT_BYTES * 2 / 5;
     byte[] header = new ByteWriter().writeInt(frameBytes).toByteArray();
     RequestBuffers buffers = new RequestBuffers(LIMIT_BYTES);
     for (String id : List.of("slow-0", "slow-1")) {
