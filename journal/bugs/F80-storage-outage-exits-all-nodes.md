@@ -1,6 +1,6 @@
 # F80: A storage outage in which stat fails too makes every node exit
 
-Verdict: fixed. Test: `StorageErrorIT`
+Verdict: fixed. Test: `StorageErrorIT`, `MediaErrorTest`, `EngineErrorsTest.failedCheckForAFileOrDirectoryIsAMediaError`
 
 Found by a model tester of the [fix for storage outages](X-recovery-storage-outage-empties-shard.md), with EIO injected by `LD_PRELOAD` into every call on the `state` directories for 12 to 20 s.
 All five nodes logged "Keeping the data" and exited at their first reopen, in 3 of 3 runs. After a restart all rows were there. With EIO only on open, read, write and fsync, no node exits.
@@ -27,6 +27,8 @@ A replica whose engine cannot be replaced tries again every second while the oth
 `Files.notExists` is true only for ENOENT, so its uses before a deletion or creation were already safe.
 
 **The test** loads a library with `LD_PRELOAD`, since no file can make `stat` or `mkdir` fail with EIO, and a Java `FileSystem` would not reach RocksDB. Without the fix, 8 of its 10 cases fail.
+`MediaErrorTest` substitutes ELOOP for EIO to test `OWNER`, `CONFLICT`, an existing directory and the free space. It also tests the rebuild limit's condition and a retried engine replacement.
+Each of its 6 cases fails with these parts of the fix reverted. The creation and drain markers have no test of their own.
 
 **Unchanged.** A process that is started while its own lock file or `identity.json` cannot be written fails with that error. `identity.json`, `addresses.json`, `instances.json` and a checkpoint
 that return EIO when they are read still count as corrupted, since a bad block must not keep a node down. The node then starts unverified, or drops that snapshot.

@@ -1,6 +1,6 @@
 # F86: SHOW WARNINGS still reports a rollback after a committed write
 
-Verdict: fixed. Test: `ShowWarningsMemoryTest`
+Verdict: fixed. Test: `ShowWarningsMemoryTest`, for query memory `ShowWarningsMemoryTest.listEndsWithItsCauseWhenQueryMemoryIsExhausted`
 
 Found by a model tester of clients and connectors. Other connections had filled the budget of unread rows. After a committed `UPDATE` with 500 notes, Connector/J's `getWarnings`
 threw 9002 with SQLSTATE 40001, for 9 of 9 updates. That invites a second write.

@@ -6,7 +6,6 @@ import static io.cellgate.router.session.Sql.queryRow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
-import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.BudgetReservation;
 import java.io.ByteArrayInputStream;
 import java.sql.Connection;
@@ -20,7 +19,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Error 9002 rolls back also if the router refuses a statement before it has parsed it. */
 class EarlyRefusalTest extends SessionFixture {
   private static final String LARGE_UPDATE = INCREMENT + " AND '" + "x".repeat(100_000) + "' <> ''";
-  private static final long FIRST_OTHER_OWNER = 1000;
 
   @ParameterizedTest
   @ValueSource(strings = {"", "SELECT 1; "})
@@ -86,20 +84,6 @@ class EarlyRefusalTest extends SessionFixture {
     assertFails(client, INCREMENT, 1213);
     execute(client, "BEGIN", INCREMENT, "COMMIT");
     assertThat(queryRow(client, TOTAL)).isEqualTo("61");
-  }
-
-  /** Leaves 32 KiB, which suffices for the small statements. */
-  private void exhaustQueryMemory() {
-    long nextOwner = FIRST_OTHER_OWNER;
-    long byteCount = Long.highestOneBit(Runtime.getRuntime().maxMemory());
-    while (byteCount >= 32 << 10) {
-      long owner = nextOwner++;
-      try {
-        server.getFirstState().queryResources.createParseMemory(() -> owner).setBytes(byteCount);
-      } catch (DatabaseException _) {
-        byteCount /= 2;
-      }
-    }
   }
 
   private void exhaustSharedMemory() {

@@ -1,5 +1,6 @@
 package io.cellgate.router.session;
 
+import io.cellgate.core.error.DatabaseException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.concurrent.CompletableFuture;
@@ -11,6 +12,8 @@ import org.junit.jupiter.api.BeforeEach;
 abstract class SessionFixture {
   static final String TOTAL = "SELECT SUM(quantity) FROM stock";
   static final String INCREMENT = "UPDATE stock SET quantity = quantity + 1 WHERE id = 1";
+
+  static final long FIRST_OTHER_OWNER = 1000;
 
   TestServer server;
   ObservedCluster cluster;
@@ -31,6 +34,20 @@ abstract class SessionFixture {
   @AfterEach
   void stopServer() throws SQLException {
     server.close();
+  }
+
+  /** Leaves 32 KiB, which suffices for the small statements. */
+  void exhaustQueryMemory() {
+    long nextOwner = FIRST_OTHER_OWNER;
+    long byteCount = Long.highestOneBit(Runtime.getRuntime().maxMemory());
+    while (byteCount >= 32 << 10) {
+      long owner = nextOwner++;
+      try {
+        server.getFirstState().queryResources.createParseMemory(() -> owner).setBytes(byteCount);
+      } catch (DatabaseException _) {
+        byteCount /= 2;
+      }
+    }
   }
 
   /** Starts {@code statement} and returns, once it waits in the cluster, its future error code. */

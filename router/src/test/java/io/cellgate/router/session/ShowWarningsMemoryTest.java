@@ -11,6 +11,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -48,6 +49,18 @@ class ShowWarningsMemoryTest extends SessionFixture {
     assertThat(queryRow(client, "SHOW COUNT(*) WARNINGS")).isEqualTo("100");
     execute(client, "COMMIT");
     assertThat(queryRow(client, TOTAL)).isEqualTo("61");
+  }
+
+  @Test
+  void listEndsWithItsCauseWhenQueryMemoryIsExhausted() throws SQLException {
+    execute(connection, "INSERT IGNORE INTO stock VALUES (4, 1)" + ", (1, 1)".repeat(1000));
+    exhaustQueryMemory();
+    try (Statement statement = connection.createStatement()) {
+      List<String> warnings = readRows(statement.executeQuery("SHOW WARNINGS"));
+      assertThat(warnings.getLast()).startsWith("Warning|9002|").contains("1000 conditions");
+    }
+    assertThat(queryRow(connection, "SHOW COUNT(*) WARNINGS")).isEqualTo("1000");
+    assertThat(queryRow(connection, TOTAL)).isEqualTo("61");
   }
 
   private Connection connectWithLimit(String driver, String options) throws SQLException {
