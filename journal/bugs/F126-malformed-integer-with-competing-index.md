@@ -9,4 +9,5 @@ Found by a model tester of the fix of F104, which caused it. Of 2,520 executions
 
 **Cause, by reading.** MySQL rounds such text only in a lookup of that column's index. `IntegerLookups` assumes that it chooses this index.
 
-**No fix has been tried.** The one to try: round only if no other index has a condition. F104's fix stays, since it corrects more than it breaks.
+**Attempt.** [malformed-integers.patch](../alternatives/malformed-integers.patch), against 9fd846e0, models competing indexes and raises the missing 1292. Of the 2,520 executions, different answers fell from 123 to 72,
+but 32 writes that MySQL accepts newly got 1292. It is not applied: the cause of those errors is unknown, and neither the full suite nor a second tester ran it. F104's fix stays, since it corrects more than it breaks.

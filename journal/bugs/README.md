@@ -3,7 +3,7 @@
 Model testers found these in 8202c94 and in its fixes. N is a bug with a reproduction on 8202c94. L, W, S, C, B and T come from older notes: lost data, wrong answers, security, crashes,
 broken promises and suspect tests. F is a later find of a tester, and X one that was made while fixing another.
 
-Of 299 files, 235 are fixed, 26 are open, 4 were not reproduced, and 34 break no promise.
+Of 310 files, 235 are fixed, 37 are open, 4 were not reproduced, and 34 break no promise.
 
 | Id | Bug | Verdict | Tests |
 |---|---|---|---|
@@ -205,7 +205,7 @@ Of 299 files, 235 are fixed, 26 are open, 4 were not reproduced, and 34 break no
 | [F71](F71-slow-disk-delays-all-commits.md) | One slow disk delays the commits of all shards | fixed | `RouterWritesScenarioTest` |
 | [F72](F72-router-pause-rolls-back-commits.md) | After a short pause of a router, cross-shard commits get 1213 | fixed | `OverduePrepareScenarioTest` |
 | [F73](F73-indexed-time-beside-variable.md) | An indexed TIME column equals no string that depends on a variable | fixed | `TimeVariableTest` |
-| [F80](F80-storage-outage-exits-all-nodes.md) | A storage outage in which stat fails too makes every node exit | fixed | `StorageErrorIT` |
+| [F80](F80-storage-outage-exits-all-nodes.md) | A storage outage in which stat fails too makes every node exit | fixed | `StorageErrorIT`, `MediaErrorTest`, `EngineErrorsTest` |
 | [F81](F81-bad-sector-stops-site-rebuild.md) | One bad sector on the preferred primary stops the rebuild of a site | fixed | `MediaErrorElectionIT` |
 | [F82](F82-resumed-router-serves-dropped-account.md) | A resumed router runs the reads and writes of a dropped account | fixed | `StaleAccountTest`, `AccountFreshnessTest`, `PausedRouterAccountIT` |
 | [F83](F83-slow-router-holds-frame-reservations.md) | A router behind a slow link blocks the other sites' writes | fixed | `RequestBuffersTest` |
@@ -247,6 +247,17 @@ Of 299 files, 235 are fixed, 26 are open, 4 were not reproduced, and 34 break no
 | [F126](F126-malformed-integer-with-competing-index.md) | Malformed text for an integer finds other rows than in MySQL when indexes compete | open | `OpenDifferenceIT` |
 | [F127](F127-slow-site-holds-reply-reservations.md) | Large replies from a slow site delay a router's local reads | open | `RequestBuffersTest` |
 | [F128](F128-large-sorts-get-9001.md) | Concurrent sorts of large rows get 9001 on a healthy cluster | open |  |
+| [F129](F129-writes-after-failed-snapshot.md) | Writes commit after a failed START TRANSACTION WITH CONSISTENT SNAPSHOT | open | `QueuedStatementsTest` |
+| [F130](F130-failed-insert-releases-locked-ids.md) | A failed INSERT releases ids that it still locks | open |  |
+| [F131](F131-router-start-with-ddl-in-doubt.md) | A router that starts while DDL is in doubt serves no shard | open |  |
+| [F132](F132-one-row-join-rounds-quotients.md) | A grouped join of one row rounds quotients | open |  |
+| [F133](F133-deadlock-with-waiting-holders.md) | A deadlock stays undetected if many shared holders also wait | open |  |
+| [F134](F134-typeorm-failed-savepoint.md) | After a caught 1213, nested TypeORM transactions commit alone | open |  |
+| [F135](F135-write-follows-rollback.md) | A write that is not awaited commits after the ROLLBACK | open | `QueuedStatementsTest` |
+| [F136](F136-account-takes-all-connections.md) | One account can take all connections of a router | open |  |
+| [F137](F137-failed-forced-recovery-empties-replicas.md) | force-recovery empties replicas and then reports only a timeout | open |  |
+| [F138](F138-cast-of-coalesced-date.md) | CAST of a coalesced DATE appends the digits of a time | open |  |
+| [F139](F139-small-sql-differences.md) | Three small differences from MySQL | open |  |
 | [X-commit](X-commit-damaged-index-is-omitted.md) | A dump or TRUNCATE during an index rebuild loses the index | fixed | `CatalogRepairTest` |
 | [X-commit](X-commit-duplicate-from-truncated-row.md) | An INSERT gets 1062 from a truncated row, and its transaction commits | fixed | `SchemaChangeScenarioTest` |
 | [X-export](X-export-old-checkpoint-is-unchecked.md) | A checkpoint of an earlier release resumes with a damaged MANIFEST | fixed | `RetainedSnapshotTest` |
@@ -258,7 +269,7 @@ Of 299 files, 235 are fixed, 26 are open, 4 were not reproduced, and 34 break no
 | [X-identity](X-identity-undrain-reports-success.md) | `undrain` succeeds although a process stays drained | fixed | `DrainIT` |
 | [X-node](X-node-nested-merge-cursors.md) | A scan nests one cursor for each looked-up commit | fixed | `CommittedPreparesTest` |
 | [X-nodes](X-nodes-buffers-of-all-connections.md) | Arriving requests and queued replies end a node | fixed | `RequestBuffersTest`, `CallTest`, `HeldResultScenarioTest` |
-| [X-nodes](X-nodes-collation-keys.md) | Collation keys of large strings stall nodes and depose primaries | fixed | `ValueBudgetTest`, `CollatedMatcherTest`, `CollationTest` |
+| [X-nodes](X-nodes-collation-keys.md) | Collation keys of large strings stall nodes and depose primaries | fixed | `ValueBudgetTest`, `CollatedMatcherTest`, `CollationTest`, `DistinctMergeTest` |
 | [X-nodes](X-nodes-limits-per-replica.md) | Waiting reads and commit outcomes are in no budget of the node | fixed | `CatchUpMemoryScenarioTest` |
 | [X-nodes](X-nodes-overlays-stall-event-loop.md) | Slow scans that start after a large cross-shard commit stall nodes | fixed | `VersionStoreTest` |
 | [X-nodes](X-nodes-prepares-in-doubt.md) | PREPAREs in doubt fill the budget of healthy shards | open | `OverduePrepareScenarioTest` |
@@ -320,21 +331,19 @@ C2, C3, C6 and C12 were seen on 711bf83, and no longer showed when a model teste
 Seen once, or by reading. None has been reproduced as a bug of its own. The leads that were tried have X files.
 
 **Could lose data or answer wrongly**
-- An asynchronous driver can send a write after its `ROLLBACK` if the application does not await each statement (F107). TypeORM answers a caught failed `SAVEPOINT` with `ROLLBACK`, so later writes could commit.
-  Queued writes after a failed `START TRANSACTION WITH CONSISTENT SNAPSHOT` were not tried.
-- A node that is restored from an abandoned history within 55 s of a forced recovery, or beside fewer than three verified replicas (F92, F124). Snapshots and tokens that are held across a restore.
-- A parameter's earlier type outlasts an `ALTER TABLE` that changes nothing (F87). `SUBSTRING_INDEX('a:::b', '::', -1)` gave `b`, and `:b` in MySQL. A rounded `DECIMAL` default gives no warning.
+- A node that is restored from an abandoned history within 55 s of a forced recovery, or beside fewer than three verified replicas (F92, F124, F137). Snapshots and tokens that are held across a restore.
+- An indexed `DATETIME` compared with `'2026-03-01 00:00:00.5'` matched rows in MySQL and none here, in one run.
 
 **Could crash, hang or refuse**
-- [node-allocations.md](../node-allocations.md) and [router-allocations.md](../router-allocations.md) list what is charged to no budget. One account can take all connections of a router.
+- [node-allocations.md](../node-allocations.md) and [router-allocations.md](../router-allocations.md) list what is charged to no budget.
 - Two slow routers, or one request over 1/32 of the heap, can still hold a node's budget of arriving requests (F83). Many silent nodes could each hold a router's budget of replies for 2 s.
 - With 51,000 transactions in doubt, two primaries used a core each and changed term. A quorum loss under 4,000 writers left only 3,068.
-- Writes of 50 kB waited 6 s beside larger ones on their shard. `InsertIds.restartBelowSkippedIds` releases ids that are still locked. `EXTRACT(HOUR FROM ?)` with an empty string gets 1235.
-- Within one recovery epoch, `force-recovery` may time out beside a contradicting replica, against the runbook. One build of the startup cache failed with status 137 on a busy machine.
+- Writes of 50 kB waited 6 s beside larger ones on their shard.
+- One build of the startup cache failed with status 137 on a busy machine.
 
-**Not run on the fixed code:** 100,000 simulator seeds on one commit, all mutants on one commit, and a hold of two hours. Seed 79645 is at the limit of its check (C1).
+**Checks of 9fd846e0.** All 133 mutants were caught. Of 103 reproductions, 100 pass; the others are N11, N40 and the slow statements of N57.
+A model tester's record of 64 faults, 8,495 commits and 182,566 reads had no violation. A hold of two hours and the benchmark were not run. Seed 79645 is at the limit of its check (C1).
 `StatementCutIT` failed in 1 of 11 repetitions, with 1213, when an overloaded machine caused elections in its cluster (C18).
 
-**Fixes that no second tester has run on real processes:** C16, F54, F58, F68, F73, F100 with DDL in doubt, F101, F105 to F108, F112, F120 to F123, the last part of X-status-index-out-of-range,
-and X-nodes-prepares-in-doubt's partial fix. F116 and F124 were tried only with their original reproduction.
-No second reader has checked the changed `QueuedStatementsTest.statementsThatEndNoTransactionKeepRefusal` or `ValueBudgetTest.expansionOfCollationKeyIsCharged`.
+**Fixes that no second tester has run on real processes:** C16, F120 to F123, the last part of X-status-index-out-of-range,
+and X-nodes-prepares-in-doubt's partial fix. F116 and F124 were tried only with their original reproduction. The router's recheck of the epoch in F84 has no test.

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Any client can have queued statements before it reads the error that ended their transaction. */
 class QueuedStatementsTest extends SessionFixture {
@@ -78,6 +79,37 @@ class QueuedStatementsTest extends SessionFixture {
     assertFails(connection, INCREMENT + "; COMMIT", 1213);
     execute(connection, "BEGIN; " + INCREMENT + "; COMMIT");
     assertThat(queryRow(connection, TOTAL)).isEqualTo("61");
+  }
+
+  @Test
+  @ExpectedToFail(value = "F129: the write commits", withExceptions = AssertionError.class)
+  void failedSnapshotStartCommitsNoWrite() throws SQLException {
+    var expected = queryRow(connection, TOTAL);
+    tryExecute("START TRANSACTION WITH CONSISTENT SNAPSHOT, READ WRITE");
+    tryExecute(INCREMENT);
+    execute(connection, "ROLLBACK");
+    assertThat(queryRow(connection, TOTAL)).isEqualTo(expected);
+  }
+
+  @Test
+  @ExpectedToFail(value = "F135: the write commits", withExceptions = AssertionError.class)
+  void readThenWriteAroundRollbackCommitsNothing() throws SQLException {
+    causeConflict();
+    boolean hasRead = tryExecute(TOTAL);
+    execute(connection, "ROLLBACK");
+    if (hasRead) {
+      tryExecute(INCREMENT);
+    }
+    assertThat(queryRow(connection, TOTAL)).isEqualTo("60");
+  }
+
+  private boolean tryExecute(String sql) {
+    try {
+      execute(connection, sql);
+      return true;
+    } catch (SQLException refusal) {
+      return false;
+    }
   }
 
   @Test
