@@ -331,7 +331,8 @@ C2, C3, C6 and C12 were seen on 711bf83, and no longer showed when a model teste
 Seen once, or by reading. None has been reproduced as a bug of its own. The leads that were tried have X files.
 
 **Could lose data or answer wrongly**
-- A node that is restored from an abandoned history within 55 s of a forced recovery, or beside fewer than three verified replicas (F92, F124, F137). Snapshots and tokens that are held across a restore.
+- An open `READ ONLY` transaction returned restored rows with no error after a restore of all nodes, in one run. By reading, a long abandoned history could outrank a newer forced recovery.
+  In one run each, abandoned nodes within 55 s of a forced recovery, or beside two survivors, lost nothing.
 - An indexed `DATETIME` compared with `'2026-03-01 00:00:00.5'` matched rows in MySQL and none here, in one run.
 
 **Could crash, hang or refuse**
@@ -341,9 +342,8 @@ Seen once, or by reading. None has been reproduced as a bug of its own. The lead
 - Writes of 50 kB waited 6 s beside larger ones on their shard.
 - One build of the startup cache failed with status 137 on a busy machine.
 
-**Checks of 9fd846e0.** All 133 mutants were caught. Of 103 reproductions, 100 pass; the others are N11, N40 and the slow statements of N57.
+**Checks of 9fd846e0.** Of seeds 1 to 100,000, 100,000 pass. All 133 mutants were caught. Of 103 reproductions, 100 pass; the others are N11, N40 and the slow statements of N57.
 A model tester's record of 64 faults, 8,495 commits and 182,566 reads had no violation. A hold of two hours and the benchmark were not run. Seed 79645 is at the limit of its check (C1).
 `StatementCutIT` failed in 1 of 11 repetitions, with 1213, when an overloaded machine caused elections in its cluster (C18).
 
-**Fixes that no second tester has run on real processes:** C16, F120 to F123, the last part of X-status-index-out-of-range,
-and X-nodes-prepares-in-doubt's partial fix. F116 and F124 were tried only with their original reproduction. The router's recheck of the epoch in F84 has no test.
+**Fixes that no second tester has run on real processes:** C16 and X-nodes-prepares-in-doubt's partial fix. The router's recheck of the epoch in F84 has no test.
