@@ -1,6 +1,6 @@
 # F132: A grouped join of one row rounds quotients
 
-Verdict: open. It has no test.
+Verdict: open. Test: `OpenDifferenceIT.quotientInGroupedJoinOfOneRowAgrees`
 
 Known issue: in a grouped join of single rows, `AVG(n/7)` or `SUM(n/7)` can round each quotient to four digits where MySQL does not. `CAST` the quotient to the scale that you need.
 

@@ -1,6 +1,6 @@
 # F138: CAST of a coalesced DATE appends the digits of a time
 
-Verdict: open. It has no test.
+Verdict: open. Test: `OpenDifferenceIT.coalescedDateAsDecimalAgrees`
 
 Known issue: `CAST(COALESCE(date, datetime) AS DECIMAL)` gives 20200131000000 for a date where MySQL gives 20200131, and so do `IFNULL` and `AS DOUBLE`. Cast each argument instead.
 

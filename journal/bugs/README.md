@@ -250,14 +250,14 @@ Of 310 files, 235 are fixed, 37 are open, 4 were not reproduced, and 34 break no
 | [F129](F129-writes-after-failed-snapshot.md) | Writes commit after a failed START TRANSACTION WITH CONSISTENT SNAPSHOT | open | `QueuedStatementsTest` |
 | [F130](F130-failed-insert-releases-locked-ids.md) | A failed INSERT releases ids that it still locks | open |  |
 | [F131](F131-router-start-with-ddl-in-doubt.md) | A router that starts while DDL is in doubt serves no shard | open |  |
-| [F132](F132-one-row-join-rounds-quotients.md) | A grouped join of one row rounds quotients | open |  |
+| [F132](F132-one-row-join-rounds-quotients.md) | A grouped join of one row rounds quotients | open | `OpenDifferenceIT` |
 | [F133](F133-deadlock-with-waiting-holders.md) | A deadlock stays undetected if many shared holders also wait | open |  |
 | [F134](F134-typeorm-failed-savepoint.md) | After a caught 1213, nested TypeORM transactions commit alone | open |  |
 | [F135](F135-write-follows-rollback.md) | A write that is not awaited commits after the ROLLBACK | open | `QueuedStatementsTest` |
 | [F136](F136-account-takes-all-connections.md) | One account can take all connections of a router | open |  |
 | [F137](F137-failed-forced-recovery-empties-replicas.md) | force-recovery empties replicas and then reports only a timeout | open |  |
-| [F138](F138-cast-of-coalesced-date.md) | CAST of a coalesced DATE appends the digits of a time | open |  |
-| [F139](F139-small-sql-differences.md) | Three small differences from MySQL | open |  |
+| [F138](F138-cast-of-coalesced-date.md) | CAST of a coalesced DATE appends the digits of a time | open | `OpenDifferenceIT` |
+| [F139](F139-small-sql-differences.md) | Three small differences from MySQL | open | `OpenDifferenceIT` |
 | [X-commit](X-commit-damaged-index-is-omitted.md) | A dump or TRUNCATE during an index rebuild loses the index | fixed | `CatalogRepairTest` |
 | [X-commit](X-commit-duplicate-from-truncated-row.md) | An INSERT gets 1062 from a truncated row, and its transaction commits | fixed | `SchemaChangeScenarioTest` |
 | [X-export](X-export-old-checkpoint-is-unchecked.md) | A checkpoint of an earlier release resumes with a damaged MANIFEST | fixed | `RetainedSnapshotTest` |

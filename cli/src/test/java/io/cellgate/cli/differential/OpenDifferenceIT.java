@@ -377,6 +377,43 @@ class OpenDifferenceIT {
     checkAgreement("SELECT id FROM posts WHERE author = ? AND id IN (2, 3, 4) with STRING:1.9.3");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "F132: the quotient is rounded",
+      withExceptions = AssertionFailedError.class)
+  void quotientInGroupedJoinOfOneRowAgrees() throws Exception {
+    for (ProtocolClient client : List.of(mysql, cellgate)) {
+      client.requireSuccess("CREATE TABLE dividends (id INT PRIMARY KEY, n INT, g INT)");
+      client.requireSuccess("INSERT INTO dividends VALUES (1, 4, 1)");
+      client.requireSuccess("CREATE TABLE labels (id INT PRIMARY KEY, m INT, h INT)");
+      client.requireSuccess("INSERT INTO labels VALUES (1, 2, 1)");
+    }
+    checkAgreement(
+        "SELECT AVG(o.n / 7) FROM dividends o JOIN labels s ON s.id = o.id"
+            + " WHERE o.id = 1 GROUP BY s.h");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F138: the result has the digits of a time",
+      withExceptions = AssertionFailedError.class)
+  void coalescedDateAsDecimalAgrees() throws Exception {
+    for (ProtocolClient client : List.of(mysql, cellgate)) {
+      client.requireSuccess(
+          "CREATE TABLE mixed_dates (id INT PRIMARY KEY, d DATE, dt DATETIME(2))");
+      client.requireSuccess("INSERT INTO mixed_dates VALUES (1, '2020-01-31', NULL)");
+    }
+    checkAgreement("SELECT CAST(COALESCE(d, dt) AS DECIMAL(22, 4)) FROM mixed_dates");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F139: the search runs backward",
+      withExceptions = AssertionFailedError.class)
+  void overlappingDelimiterAgrees() throws Exception {
+    checkAgreement("SELECT SUBSTRING_INDEX('a:::b', '::', -1)");
+  }
+
   private void checkAgreement(String statement) {
     String expected = ValuesIT.runStatement(mysql, statement);
     assertThat(ValuesIT.runStatement(cellgate, statement)).isEqualTo(expected);
