@@ -1,6 +1,6 @@
 # X: After a failed SAVEPOINT, the rest of a lost transaction commits
 
-Verdict: fixed. Test: `SavepointAfterRollbackTest.writeDoesNotAutocommitAfterFailedSavepoint`
+Verdict: fixed. Test: `SavepointAfterRollbackTest.writeDoesNotAutocommitAfterSavepoint`
 
 A model tester's lead, reproduced with PyMySQL on a cluster, and with both JDBC drivers in the test. With autocommit on, `BEGIN` and an insert were rolled back beside a
 `KILL QUERY`. A loop that skips failed items then lost its first `SAVEPOINT`, stored two later rows without the first, and its `COMMIT` succeeded.

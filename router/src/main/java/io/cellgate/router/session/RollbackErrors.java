@@ -41,7 +41,7 @@ final class RollbackErrors {
   private @Nullable DatabaseException lastRollback;
 
   /**
-   * The error that ended a read-write transaction or prevented its BEGIN, until ROLLBACK, BEGIN or
+   * The error that ended a read-write transaction or prevented a BEGIN, until ROLLBACK, BEGIN or
    * a COMMIT that is refused with 1213.
    */
   private @Nullable DatabaseException unacknowledgedRollback;
@@ -99,7 +99,9 @@ final class RollbackErrors {
     boolean keepsTransaction =
         statement == null ? !state.connection.isStatementCommand() : isAuxiliary(statement);
     boolean isFailedBegin =
-        hasAttemptedCommit && state.getSettings().isAutocommit && opensTransaction(statement);
+        opensTransaction(statement)
+            && state.getSettings().isAutocommit
+            && (!wasOpen || error.isRollback());
     if (isFailedBegin && unacknowledgedRollback == null) {
       unacknowledgedRollback = error;
     }
@@ -171,14 +173,23 @@ final class RollbackErrors {
     return isResumed;
   }
 
-  /** Refuses reads too, which would lack the transaction's snapshot and writes. */
-  void checkNotResumed() {
-    if (isResumed) {
+  /**
+   * Refuses a statement on tables that may belong to the failed transaction. A write would commit
+   * alone, and the result of a read can make the client queue a write behind its ROLLBACK.
+   */
+  void checkTableAccess() {
+    if (isResumed || state.getSettings().isAutocommit) {
       checkCommit();
     }
   }
 
-  /** Also applies to an autocommit write, which may be a queued write of the failed transaction. */
+  /** A driver queues EXECUTE only after PREPARE has succeeded, which can be behind its ROLLBACK. */
+  void checkPrepare(Statement statement) {
+    if (isUnacknowledged() && !isAuxiliary(statement)) {
+      checkTableAccess();
+    }
+  }
+
   void checkCommit() {
     if (unacknowledgedRollback == null) {
       return;
@@ -210,11 +221,9 @@ final class RollbackErrors {
     };
   }
 
-  /** Returns whether {@code statement} commits, and then opens a transaction that may write. */
   private static boolean opensTransaction(@Nullable Statement statement) {
-    return statement instanceof SessionStatement.Begin begin
-        ? !begin.consistentSnapshot() && !Boolean.TRUE.equals(begin.readOnly())
-        : statement instanceof SessionStatement.Commit commit && commit.chain();
+    return statement instanceof SessionStatement.Begin
+        || (statement instanceof SessionStatement.Commit commit && commit.chain());
   }
 
   /** No write of the transaction follows these statements, and no driver discards their error. */
@@ -226,14 +235,10 @@ final class RollbackErrors {
         || statement instanceof DdlStatement;
   }
 
-  /**
-   * Frameworks discard the errors of savepoint statements, so the next statement gets the error
-   * too. With autocommit off, a retry can begin with SAVEPOINT, and {@link #checkCommit} suffices.
-   */
-  private boolean keepsLostTransaction(@Nullable Statement statement) {
+  /** Frameworks discard the errors of these statements, so the next one gets the error too. */
+  private static boolean keepsLostTransaction(@Nullable Statement statement) {
     return statement instanceof SessionStatement.RollbackToSavepoint
-        || statement instanceof SessionStatement.ReleaseSavepoint
-        || (statement instanceof SessionStatement.Savepoint && state.getSettings().isAutocommit);
+        || statement instanceof SessionStatement.ReleaseSavepoint;
   }
 
   private static DatabaseException createFailedAfterCommitError(DatabaseException cause) {

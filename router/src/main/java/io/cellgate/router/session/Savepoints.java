@@ -18,11 +18,13 @@ final class Savepoints {
 
   private static final int SAVEPOINT_OVERHEAD_BYTES = 80;
 
-  private record Savepoint(String name, int id) {
-    long estimateBytes() {
-      return SAVEPOINT_OVERHEAD_BYTES + 2L * name.length();
-    }
-  }
+  /**
+   * A transaction's only savepoint is never refused for memory if its name is at most this long.
+   * TypeORM would answer with ROLLBACK, and then commit each later nested transaction.
+   */
+  private static final int MAX_UNCHARGED_NAME_LENGTH = 32;
+
+  private record Savepoint(String name, int id, long chargedBytes) {}
 
   private final MemoryBudget memoryBudget;
   private final List<Savepoint> entries = new ArrayList<>();
@@ -51,17 +53,25 @@ final class Savepoints {
       throw SqlError.LIMIT_REACHED.toException(
           "A transaction is limited to " + MAX_COUNT + " savepoints");
     }
-    Savepoint savepoint = new Savepoint(name, id);
+    boolean isOnlySavepoint = entries.size() == (replacedIndex < 0 ? 0 : 1);
+    long chargedBytes =
+        isOnlySavepoint && name.length() <= MAX_UNCHARGED_NAME_LENGTH ? 0 : reserveMemory(name);
+    if (replacedIndex >= 0) {
+      removeRange(replacedIndex, replacedIndex + 1);
+    }
+    entries.add(new Savepoint(name, id, chargedBytes));
+  }
+
+  /** Returns the number of bytes that were reserved for the savepoint {@code name}. */
+  private long reserveMemory(String name) {
+    long byteCount = SAVEPOINT_OVERHEAD_BYTES + 2L * name.length();
     try {
-      memoryBudget.reserve(savepoint.estimateBytes());
+      memoryBudget.reserve(byteCount);
     } catch (DatabaseException e) {
       // Class 40 would end the transaction, and frameworks discard the errors of SAVEPOINT.
       throw e.withSqlState("HY000");
     }
-    if (replacedIndex >= 0) {
-      removeRange(replacedIndex, replacedIndex + 1);
-    }
-    entries.add(savepoint);
+    return byteCount;
   }
 
   /** Removes the savepoints after {@code name}, and returns its id. */
@@ -83,7 +93,7 @@ final class Savepoints {
 
   private void removeRange(int start, int end) {
     List<Savepoint> removed = entries.subList(start, end);
-    memoryBudget.release(removed.stream().mapToLong(Savepoint::estimateBytes).sum());
+    memoryBudget.release(removed.stream().mapToLong(Savepoint::chargedBytes).sum());
     removed.clear();
   }
 

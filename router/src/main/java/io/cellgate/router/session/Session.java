@@ -433,7 +433,7 @@ final class Session implements CommandHandler {
       respond.accept(template.describeWithoutPlan(state));
       return;
     }
-    transaction.checkPrepare(statement);
+    transaction.rollbacks.checkPrepare(statement);
     transaction.catalogChecks.readCatalogToPrepare(
         statement,
         responder.continueUnlessAbandoned(catalog -> planColumns(template, catalog, respond)));

@@ -228,17 +228,6 @@ public final class TransactionState {
     CatalogReader.readCatalog(snapshot, shard, cached, Callback.of(onCatalog, onFailure));
   }
 
-  /** A driver queues EXECUTE only after PREPARE has succeeded, which can be behind its ROLLBACK. */
-  void checkPrepare(Statement statement) {
-    boolean isWrite =
-        statement instanceof Statement.Insert
-            || statement instanceof Statement.Update
-            || statement instanceof Statement.Delete;
-    if (isWrite && !isOpen() && state.getSettings().isAutocommit) {
-      rollbacks.checkCommit();
-    }
-  }
-
   /** Returns the session for a statement that was planned with {@code catalog}. */
   ShardSession beginStatement(Plan plan, Catalog catalog) {
     Plan.Access access = plan.getAccess();
@@ -247,9 +236,6 @@ public final class TransactionState {
     joinTransaction();
     if (access == Plan.Access.WRITE && isReadOnly()) {
       throw createReadOnlyError();
-    }
-    if (access == Plan.Access.WRITE && !isOpen()) {
-      rollbacks.checkCommit();
     }
     if (access == Plan.Access.LOCK && isOpen() && kind != Kind.READ_WRITE) {
       prepareSharedLocks();
@@ -453,7 +439,10 @@ public final class TransactionState {
   }
 
   void createSavepoint(String name) {
-    checkNotLost();
+    if (isLost()) {
+      // TypeORM answers an error with ROLLBACK, and then commits each later nested transaction.
+      return;
+    }
     if (isOpen() || !state.getSettings().isAutocommit) {
       savepoints.add(name, transaction == null ? Savepoints.START : transaction.createSavepoint());
     }
@@ -486,7 +475,7 @@ public final class TransactionState {
 
   private void joinTransaction() {
     checkNotLost();
-    rollbacks.checkNotResumed();
+    rollbacks.checkTableAccess();
     if (!isOpen() && !state.getSettings().isAutocommit) {
       begin(null);
     }

@@ -61,6 +61,21 @@ class ConnectionMemoryTest extends SessionFixture {
   }
 
   @Test
+  void singleShortSavepointNeedsNoMemory() throws SQLException {
+    int port = startRouter(10);
+    Connection client = server.connect(port);
+    execute(client, "BEGIN", INCREMENT);
+    execute(server.connect(port), "SET @a = REPEAT('x', 99800)");
+    String name = "s".repeat(32);
+
+    execute(client, "SAVEPOINT " + name, INCREMENT, "SAVEPOINT " + name, INCREMENT);
+    assertFails(client, "SAVEPOINT " + "t".repeat(32), 9002);
+    execute(client, "ROLLBACK TO " + name, "COMMIT");
+
+    assertThat(queryRow(client, TOTAL)).isEqualTo("62");
+  }
+
+  @Test
   void warningsAreChargedUntilReplaced() throws SQLException {
     int port = startRouter(10);
     Connection holder = server.connect(port);

@@ -126,7 +126,12 @@ class DiscardedRollbackTest extends SessionFixture {
       batch.addBatch(INCREMENT);
       assertFails(batch::executeBatch, 1146);
     }
-    execute(client, TOTAL);
+    if (begin.equals("START TRANSACTION")) {
+      assertFails(client, TOTAL, 1213);
+      execute(client, "SELECT 1");
+    } else {
+      execute(client, TOTAL);
+    }
     assertFails(client::commit, 1213);
     assertThat(queryRow(connection, TOTAL)).isEqualTo("60");
   }

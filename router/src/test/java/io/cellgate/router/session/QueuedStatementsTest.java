@@ -8,11 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.mysql.cj.jdbc.JdbcConnection;
 import io.cellgate.core.error.ClusterError;
 import java.sql.SQLException;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Any client can have queued statements before it reads the error that ended their transaction. */
 class QueuedStatementsTest extends SessionFixture {
@@ -43,12 +43,11 @@ class QueuedStatementsTest extends SessionFixture {
 
   @Test
   void prepareOfWriteIsRefusedUntilRollback() throws SQLException {
-    connection =
-        server.connectWithOptions(
-            "mysql", "useServerPrepStmts=true&emulateUnsupportedPstmts=false");
+    connectWithServerPrepare();
     causeConflict();
     assertFails(() -> connection.prepareStatement(INCREMENT).close(), 1213);
-    connection.prepareStatement(TOTAL).close();
+    assertFails(() -> connection.prepareStatement(TOTAL).close(), 1213);
+    connection.prepareStatement("SELECT 1").close();
     assertFails(connection, INCREMENT, 1213);
     execute(connection, "ROLLBACK");
     connection.prepareStatement(INCREMENT).close();
@@ -64,8 +63,14 @@ class QueuedStatementsTest extends SessionFixture {
         "SHOW WARNINGS",
         "SET autocommit = 1",
         "UNLOCK TABLES",
-        TOTAL,
-        TOTAL + " FOR UPDATE");
+        "SELECT 1",
+        "SELECT 1 FROM DUAL",
+        "SELECT @@transaction_isolation",
+        "SHOW VARIABLES",
+        "SHOW TABLES",
+        "SELECT table_name FROM information_schema.tables");
+    assertFails(connection, TOTAL, 1213);
+    assertFails(connection, TOTAL + " FOR UPDATE", 1213);
     assertFails(connection, INCREMENT, 1213);
     execute(connection, "ROLLBACK TO SAVEPOINT nested");
     assertFails(connection, INCREMENT, 1213);
@@ -82,7 +87,6 @@ class QueuedStatementsTest extends SessionFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "F129: the write commits", withExceptions = AssertionError.class)
   void failedSnapshotStartCommitsNoWrite() throws SQLException {
     var expected = queryRow(connection, TOTAL);
     tryExecute("START TRANSACTION WITH CONSISTENT SNAPSHOT, READ WRITE");
@@ -92,7 +96,6 @@ class QueuedStatementsTest extends SessionFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "F135: the write commits", withExceptions = AssertionError.class)
   void readThenWriteAroundRollbackCommitsNothing() throws SQLException {
     causeConflict();
     boolean hasRead = tryExecute(TOTAL);
@@ -101,6 +104,44 @@ class QueuedStatementsTest extends SessionFixture {
       tryExecute(INCREMENT);
     }
     assertThat(queryRow(connection, TOTAL)).isEqualTo("60");
+  }
+
+  @Test
+  void failedAccountCheckOfSnapshotRefusesQueuedStatements() throws SQLException {
+    execute(connection, "CREATE USER ann IDENTIFIED BY 'secret'", "GRANT ALL ON *.* TO ann");
+    connection = server.connectAs("ann", "secret");
+    cluster.catalogFailure = ClusterError.NO_PRIMARY;
+    cluster.missedNanos.addAndGet(Duration.ofMinutes(1).toNanos());
+    assertFails(connection, "START TRANSACTION WITH CONSISTENT SNAPSHOT", 9003);
+    cluster.catalogFailure = null;
+    assertFails(connection, INCREMENT, 1213);
+    assertFails(connection, TOTAL, 1213);
+    execute(connection, "START TRANSACTION WITH CONSISTENT SNAPSHOT");
+    assertThat(queryRow(connection, TOTAL)).isEqualTo("60");
+  }
+
+  @Test
+  void unsupportedStartKeepsOpenTransaction() throws SQLException {
+    execute(connection, "BEGIN", INCREMENT);
+    assertFails(connection, "START TRANSACTION WITH CONSISTENT SNAPSHOT, READ WRITE", 1235);
+    execute(connection, INCREMENT, "COMMIT");
+    assertThat(queryRow(connection, TOTAL)).isEqualTo("62");
+  }
+
+  @Test
+  void prepareIsRefusedInLostTransaction() throws SQLException {
+    connectWithServerPrepare();
+    String kill = "KILL QUERY " + queryRow(connection, "SELECT CONNECTION_ID()");
+    causeConflict();
+    execute(server.connect(), kill);
+    assertFails(() -> connection.prepareStatement(INCREMENT).close(), 1213);
+    assertFails(connection, "COMMIT", 1213);
+  }
+
+  private void connectWithServerPrepare() throws SQLException {
+    connection =
+        server.connectWithOptions(
+            "mysql", "useServerPrepStmts=true&emulateUnsupportedPstmts=false");
   }
 
   private boolean tryExecute(String sql) {
@@ -133,6 +174,8 @@ class QueuedStatementsTest extends SessionFixture {
   @CsvSource({
     "BEGIN, CONFLICT",
     "BEGIN, OUTCOME_UNKNOWN",
+    "START TRANSACTION READ ONLY, OUTCOME_UNKNOWN",
+    "START TRANSACTION WITH CONSISTENT SNAPSHOT, OUTCOME_UNKNOWN",
     "COMMIT AND CHAIN, CONFLICT",
     "COMMIT AND CHAIN, OUTCOME_UNKNOWN"
   })
@@ -143,7 +186,7 @@ class QueuedStatementsTest extends SessionFixture {
     assertFails(connection, begin, error.getCode());
     assertFails(connection, "DELETE FROM stock", error.getCode());
     assertFails(connection, "COMMIT", error.getCode());
-    assertThat(queryRow(connection, "SELECT COUNT(*) FROM stock")).isEqualTo("3");
+    assertThat(queryRow(server.connect(), "SELECT COUNT(*) FROM stock")).isEqualTo("3");
     execute(connection, "ROLLBACK", INCREMENT);
   }
 

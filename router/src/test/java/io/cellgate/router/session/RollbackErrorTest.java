@@ -66,6 +66,16 @@ class RollbackErrorTest extends SessionFixture {
     assertFails(limited, statement, 9002);
   }
 
+  @Test
+  void refusedSnapshotRefusesQueuedStatements() throws SQLException {
+    Connection limited = connectWithLimits();
+    assertFails(limited, "START TRANSACTION WITH CONSISTENT SNAPSHOT", 9002);
+    assertFails(limited, INCREMENT, 1213);
+    assertFails(limited, TOTAL, 1213);
+    execute(limited, "ROLLBACK");
+    assertThat(queryRow(limited, TOTAL)).isEqualTo("60");
+  }
+
   /** Frameworks retry by the subclass of the exception, and pools evict by SQLSTATE class 08. */
   @ParameterizedTest
   @ValueSource(strings = {"mysql", "mariadb"})

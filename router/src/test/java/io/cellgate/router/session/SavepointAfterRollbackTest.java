@@ -32,9 +32,10 @@ class SavepointAfterRollbackTest extends SessionFixture {
   }
 
   @Test
-  void commitFailsAfterFailedSavepoint() throws SQLException {
+  void commitFailsAfterSavepoint() throws SQLException {
     rollBackAndKillQuery("SET autocommit = 0");
-    assertFails(connection, "SAVEPOINT second", 1213);
+    execute(connection, "SAVEPOINT second");
+    assertFails(connection, INCREMENT, 1213);
     execute(connection, INCREMENT);
     assertFails(connection, "COMMIT", 1213);
     assertThat(queryRow(connection, TOTAL)).isEqualTo("60");
@@ -43,17 +44,31 @@ class SavepointAfterRollbackTest extends SessionFixture {
   /** An application that skips failed items starts each of them with a savepoint. */
   @ParameterizedTest
   @ValueSource(strings = {"mysql", "mariadb"})
-  void writeDoesNotAutocommitAfterFailedSavepoint(String driver) throws SQLException {
+  void writeDoesNotAutocommitAfterSavepoint(String driver) throws SQLException {
     connection = server.connectWithOptions(driver, "");
     rollBackAndKillQuery("BEGIN");
-    assertFails(connection, "SAVEPOINT first_item", 1213);
-    assertFails(connection, "SAVEPOINT second_item", 1213);
+    execute(connection, "SAVEPOINT first_item");
+    assertFails(connection, INCREMENT, 1213);
+    execute(connection, "SAVEPOINT second_item");
     assertFails(connection, INCREMENT, 1213);
     assertFails(connection, "COMMIT", 1213);
     assertThat(queryRow(connection, TOTAL)).isEqualTo("60");
 
     execute(connection, "BEGIN", "SAVEPOINT first_item", INCREMENT, "COMMIT");
     assertThat(queryRow(connection, TOTAL)).isEqualTo("61");
+  }
+
+  /** TypeORM answers a failed SAVEPOINT with ROLLBACK, which would end the refusal of writes. */
+  @Test
+  void nestedTransactionsFailAtTheirWrites() throws SQLException {
+    rollBackAndKillQuery("BEGIN");
+    for (int itemIndex = 0; itemIndex < 3; itemIndex++) {
+      execute(connection, "SAVEPOINT typeorm_1");
+      assertFails(connection, INCREMENT, 1213);
+      execute(connection, "ROLLBACK TO SAVEPOINT typeorm_1");
+    }
+    assertFails(connection, "COMMIT", 1213);
+    assertThat(queryRow(connection, TOTAL)).isEqualTo("60");
   }
 
   private void rollBackAndKillQuery(String begin) throws SQLException {

@@ -199,6 +199,7 @@ class TransactionTest extends SessionFixture {
     execute(connection, INCREMENT);
     cluster.failures.add(ClusterError.CONFLICT);
     assertFails(connection, INCREMENT, 1213);
+    assertFails(connection, "COMMIT", 1213);
     assertThat(queryRow(connection, TOTAL)).isEqualTo("61");
   }
 
@@ -216,9 +217,14 @@ class TransactionTest extends SessionFixture {
       execute(connection, "BEGIN", INCREMENT);
       cluster.failures.add(ClusterError.TRANSACTION_TOO_LARGE);
       assertFails(connection, INCREMENT, 1197);
-      assertFails(connection, next, 1213);
       if (next.startsWith("SAVEPOINT")) {
+        execute(connection, next);
+      } else {
+        assertFails(connection, next, 1213);
+      }
+      if (!next.equals("COMMIT")) {
         assertFails(connection, TOTAL, 1213);
+        assertFails(connection, "COMMIT", 1213);
       }
       assertThat(queryRow(connection, TOTAL)).isEqualTo("60");
     }
