@@ -2,13 +2,14 @@
 
 Verdict: open. Test: `PooledRollbackTest.autocommitWriteSucceedsWithoutPing`
 
-Known issue: if `START TRANSACTION` on a connection with autocommit on ends in 1213, and the client sends no `ROLLBACK`, its autocommit writes get 1213, and so do those of a pool's later borrowers, until a transaction starts or the connection is reset. After `ROLLBACK TO`, their reads and first transaction get 1213 too. No data is lost. Send `ROLLBACK` after every error. TypeORM can omit it after nested transactions: call `runner.manager.transaction` on a `QueryRunner`, and after an error `runner.query('ROLLBACK')` before `release()`.
+Known issue: if `START TRANSACTION` on a connection with autocommit on fails, or its transaction ends in 1213, and the client sends no `ROLLBACK`, its reads and writes of tables get 1213, and so do those of a pool's later borrowers, until a transaction starts or the connection is reset. After `ROLLBACK TO`, their first transaction gets 1213 too. No data is lost. Send `ROLLBACK` after every error. TypeORM can omit it after nested transactions: call `runner.manager.transaction` on a `QueryRunner`, and after an error `runner.query('ROLLBACK')` before `release()`.
 
 Found by a model tester of this round's fixes, with HikariCP and MariaDB Connector/J: 30 of 30 later writes failed.
 
 ## Cause
 
 The fixes of [N14](N14-batch-continues-after-rollback.md) and [F85](F85-queued-writes-commit-after-rollback.md) refuse these writes, because any client can have queued writes of the failed transaction.
+[F135](F135-write-follows-rollback.md) added reads, and [F129](F129-writes-after-failed-snapshot.md) every failed `START TRANSACTION`.
 
 ## Rejected
 

@@ -13,6 +13,7 @@ of `COMMIT`, which comes too late under autocommit.
 ## Fix
 
 With autocommit on, the transaction stays lost after that error. There a retry begins with `BEGIN`.
+Since [F134](F134-typeorm-failed-savepoint.md), `SAVEPOINT` succeeds, and the transaction stays lost in both modes.
 
 ## Cost
 
