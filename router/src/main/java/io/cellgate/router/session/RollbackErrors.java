@@ -41,8 +41,8 @@ final class RollbackErrors {
   private @Nullable DatabaseException lastRollback;
 
   /**
-   * The error that ended a read-write transaction or prevented a BEGIN, until ROLLBACK, BEGIN or
-   * a COMMIT that is refused with 1213.
+   * The error that ended a read-write transaction or prevented a BEGIN, until ROLLBACK, BEGIN or a
+   * COMMIT that is refused with 1213.
    */
   private @Nullable DatabaseException unacknowledgedRollback;
 

@@ -15,7 +15,6 @@ import io.cellgate.mysql.StatusFlags;
 import io.cellgate.router.variables.SessionSettings;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.AccessLevel;
-import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.CatalogReader;
 import io.cellgate.sql.expression.SessionValue;
