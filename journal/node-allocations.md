@@ -25,7 +25,7 @@ B is an eighth of the heap. A replica's part of a shared budget follows the rule
 | The log's index | About a tenth of `retainedBytes`, and more while a follower catches up | Segments are purged |
 | Write buffers and block cache, off the heap | 1.75 times `node_cache_mib` | Evictions wait |
 | A connection's send queue, off the heap | 160 MiB | It is closed |
-| Arriving requests over 64 KiB | B / 2, or one request of up to 128 MiB; B / 4 more for those up to B / 64 | The connection stops reading |
+| Arriving requests over 64 KiB | B / 2, or one request of up to 128 MiB; B / 4 more for those up to B / 64 or from the same site | The connection stops reading |
 | Queued results for all routers, off the heap | B / 2; a larger one needs half of that free | A result over 64 KiB gets 9002 |
 | Bytes in the injected links of routers | B / 2, and at least 128 KiB each | The connection stops reading |
 | Smaller requests and replies | About 2 MiB for each connection, and 16,384 connections | Reads wait; connections are refused |

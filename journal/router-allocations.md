@@ -13,7 +13,7 @@ gets more from a reserve of an eighth, and all accounts without rights together 
 | Small responses that the kernel has not taken | Connection buffers | After each flush | The connection is closed |
 | Buffers of an open cursor | Command memory | When its result is complete; until then, one chunk and one row | 9002 or 1226 |
 | Tokens, syntax trees, plans, rows of an INSERT | Query memory: heap / 3, shared | Estimated before parsing | 9002 or 3170 |
-| [Replies over 64 KiB](bugs/F117-arriving-replies-end-router.md) that are arriving on SQL threads | Heap / 16 or one reply; heap / 32 more for replies up to heap / 512 | From the frame's header until its callback returns | The connection to the node stops reading |
+| [Replies over 64 KiB](bugs/F117-arriving-replies-end-router.md) that are arriving on SQL threads | Heap / 16 or one reply; heap / 32 more for replies up to heap / 512 or from the same site | From the frame's header until its callback returns | The connection to the node stops reading |
 | Pages | Query memory, and 256 MiB for a statement | On arrival; a batch is at most a quarter of that, or one page | 9002 or 3170 |
 | Sorted rows, groups, distinct keys, keys in a merge, encoded requests | The same | As they grow, in steps of heap / 480,000, from 2 to 16 KiB | 9002 or 3170 |
 | The small payload of a running statement | Query memory | Twice its size, before parsing | 9002 |

@@ -32,7 +32,7 @@ are copied once into a buffer shared by the loop and decoded in place. A `ByteBu
 
 A deadline on `nanoTime` expires for every connection at once when this process wakes from a pause, before it has read the
 keepalives waiting in its sockets. The timeout counts 250 ms ticks instead, and each tick is scheduled by the previous one. A
-pause of any length is one tick, and the loop polls its sockets between two ticks. A keepalive is sent only after three ticks
+pause of any length is one tick, and the loop polls its sockets between two ticks. A keepalive is sent only after 700 ms of real time
 with no other frame.
 
 ## Injected links work at the receiver

@@ -1,11 +1,15 @@
 # F127: Large replies from a slow site delay a router's local reads
 
-Verdict: open. Test: `RequestBuffersTest.unfinishedRepliesOfASlowSiteLeaveRoomForALocalReply`
+Verdict: fixed. Test: `RequestBuffersTest.unfinishedRepliesOfASlowSiteLeaveRoomForALocalReply`
 
-Known issue: if replies of a sixteenth of a router's heap arrive slowly from another site, its next large reply from a local node waits for them, and so do the small reads behind that one. That took 9 to 11 s with rows of 12 MB, a heap of 512 MiB and 1.25 MB/s per connection. Give routers that read such rows a larger heap.
-
-Found by a model tester of the fix of [F117](F117-arriving-replies-end-router.md), which caused it (4 of 4 runs; 0.4 s before that fix, and 0.2 s with 1 GiB and rows of 10.5 MB). A paused or cut-off site delayed those reads by at most 1.2 s.
+Found by a model tester of the fix of [F117](F117-arriving-replies-end-router.md), which caused it. With rows of 12 MB, a heap of 512 MiB and 1.25 MB/s per connection from another site, a large local reply
+and the small reads behind it took 9 to 11 s (4 of 4 runs; 0.4 s before that fix).
 
 **Cause.** One peer may reserve half of the budget, so the two nodes of a slow site reserve all of it. A frame that still receives bytes does not time out.
 
-**No fix has been tried.** The one to try: give the router's own site a separate part of the budget. F117's fix stays, since a crash is worse.
+**Fix.** A frame from the process's own site that would wait takes its reservation from the separate budget of medium frames, a 32nd of the heap. The total is unchanged.
+Nodes use the same class, so two slow routers of other sites no longer block the local router's requests either ([F83](F83-slow-router-holds-frame-reservations.md)).
+
+**Rejected.** With one share for all other sites, a single slow node would delay a healthy site. One more frame of any size for the local site would raise the bound on memory.
+
+**What remains.** A local frame of over a 32nd of the heap, and a frame from a third site, still wait for the budget, as documented.

@@ -1,14 +1,16 @@
 # F128: Concurrent sorts of large rows get 9001 on a healthy cluster
 
-Verdict: open.
+Verdict: open. Test: `LargeRowsTest.sortKeyOfALargeRowTakesSeveralRequests`
 
-Known issue: concurrent queries that sort rows of several megabytes can get 9001 although no replica is down; that was seen with 12 of them on a router with a heap of 256 MiB. Run fewer at once, and retry.
+Known issue: concurrent queries that sort or deduplicate text values of many megabytes can block nodes for over 2 s, so that reads get 9001 although no replica is down. That was seen with 12 queries over values of 15 MB, on a busy host. Sort by a prefix, such as `LEFT(body, 1000)`, or run fewer at once.
 
-Found by the integration test of [F117](F117-arriving-replies-end-router.md). After two passes, 3 of 12 `SELECT DISTINCT id, body FROM t ORDER BY body` over two rows of 5 MB got 9001 in one run,
-where the test allows only success, 3170 and 9002. The router did not exit.
+Found by the integration test of [F117](F117-arriving-replies-end-router.md). In two runs, 2 and 3 of 12 `SELECT DISTINCT id, body FROM t ORDER BY body` over two rows of 5 MB got 9001,
+where the test allows only success, 3170 and 9002. Five other runs passed. Peers had closed their connections with a node that "was unresponsive for 2000 ms".
 
-**The cause is not known, and no fix has been tried.** The reads may have waited for the budget of replies, or for nodes that computed their keys.
-A later run of the test alone failed at the same statement, for 2 of 12 queries. Its logs support the second guess: within 3 s, a node and two other routers closed their connections
-with `node-a-0` because it "was unresponsive for 2000 ms". Whether computation or garbage collection blocked that node was not measured.
+**Cause.** A node computes and copies the keys of a row in one task of its event loop. In a profile at a load average of 58 on 32 cores, that took 1.3 s for a row of 15 MB, and one slice of `ReadQueue` runs a first page and a later one.
+The longest collection took 34 ms. The first guess, that reads waited for the router's budget of replies, was wrong.
 
-It has no deterministic trigger yet, and so no test that is expected to fail. The failing test is not in the suite: [large-keys-test.patch](../alternatives/large-keys-test.patch) has it, unchanged.
+**Attempt.** A busy node also [sent its keepalives late](X-nodes-late-keepalives.md), which is fixed. With rows of 15 MB, 11 of 12 queries got 9001 before that fix, and 11 and 12 with its first part.
+The rest needs a key computation that can be suspended within a row, which changes the continuation of every scan.
+
+The test shows the cause. The integration test depends on the host's speed, so it is not in the suite: [large-keys-test.patch](../alternatives/large-keys-test.patch) has it, unchanged.

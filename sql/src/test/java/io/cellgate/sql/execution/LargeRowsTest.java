@@ -13,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One row of each shard together is more than the memory of a statement. */
 class LargeRowsTest {
@@ -80,6 +81,26 @@ class LargeRowsTest {
     assertThat(merge.pollRow()).isNotNull();
     assertThat(merge.pollRow()).isNull();
     assertThat(database.resources.getUsedBytes()).isZero();
+  }
+
+  /** A node runs each request as one task of its event loop, and sends nothing meanwhile. */
+  @Test
+  @ExpectedToFail(
+      value = "F128: one request computes the whole sort key of a row, however large",
+      withExceptions = AssertionError.class)
+  void sortKeyOfALargeRowTakesSeveralRequests() {
+    database.resources =
+        new QueryResources(PageLimits.ON_REPLICAS, PageLimits.ON_PRIMARIES, 256 << 20, 256 << 20);
+
+    assertThat(countSortRequests(15)).isGreaterThan(countSortRequests(2));
+  }
+
+  private int countSortRequests(int valueMegabytes) {
+    database.cluster.startRecording();
+    database.run(
+        "SELECT id FROM t WHERE size = 100001 ORDER BY REPEAT('x', %d * size)"
+            .formatted(10 * valueMegabytes));
+    return database.cluster.getBatches().stream().mapToInt(List::size).sum();
   }
 
   private static int getSize(int id) {

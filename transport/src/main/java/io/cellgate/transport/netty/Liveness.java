@@ -8,7 +8,8 @@ import java.util.function.BooleanSupplier;
 /**
  * Decides when one end of a connection owes a keepalive, and when its peer has been unresponsive
  * for too long. An end whose last frame was an idle keepalive needs few keepalives in return; any
- * other frame withdraws that declaration. Time advances only through {@link #addElapsed}.
+ * other frame withdraws that declaration. Time advances only through {@link #addElapsed} and {@link
+ * #addStall}.
  */
 final class Liveness {
   private static final long KEEPALIVE_INTERVAL_NANOS = MILLISECONDS.toNanos(700);
@@ -23,6 +24,11 @@ final class Liveness {
   void addElapsed(long elapsedNanos) {
     nanosSinceReceive += elapsedNanos;
     nanosSinceSend += elapsedNanos;
+  }
+
+  /** Adds time in which this end read nothing: it is silence for the peer, but not by the peer. */
+  void addStall(long stallNanos) {
+    nanosSinceSend += stallNanos;
   }
 
   /** Records received bytes, which {@code isIdleKeepalive} if they complete such a frame. */

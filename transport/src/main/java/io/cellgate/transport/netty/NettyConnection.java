@@ -189,6 +189,13 @@ abstract sealed class NettyConnection extends ChannelInboundHandlerAdapter
     requestFlush();
   }
 
+  final boolean isPeerInLocalSite() {
+    Credentials credentials = network.getCredentials();
+    Peer local = credentials.findPeer(credentials.localId());
+    Peer peer = credentials.findPeer(getPeerId());
+    return local != null && peer != null && local.site().equals(peer.site());
+  }
+
   /** Applies the injected link to all that arrives from now on, if {@code peer} is remote. */
   final void injectLink(Peer peer) {
     Credentials credentials = network.getCredentials();
@@ -236,7 +243,7 @@ abstract sealed class NettyConnection extends ChannelInboundHandlerAdapter
     }
   }
 
-  final void onTick(long elapsedNanos) {
+  final void onTick(long elapsedNanos, long stallNanos) {
     // A TLS handshake delivers no bytes here, and abandoning a slow one only repeats its cost.
     boolean isInTlsHandshake =
         !authenticated
@@ -244,6 +251,7 @@ abstract sealed class NettyConnection extends ChannelInboundHandlerAdapter
             && channel.isActive()
             && network.getCredentials().tls() != null;
     liveness.addElapsed(isInTlsHandshake ? 0 : elapsedNanos);
+    liveness.addStall(stallNanos);
     if (waitsForMemory) {
       // This end has stopped reading, so the peer's silence means nothing.
       liveness.recordReceive(false);
@@ -271,7 +279,8 @@ abstract sealed class NettyConnection extends ChannelInboundHandlerAdapter
         boolean isIdle = established.isIdle();
         outbound.writeInt(isIdle ? FrameDecoder.IDLE_KEEPALIVE : FrameDecoder.KEEPALIVE);
         liveness.recordSend(isIdle);
-        requestFlush();
+        // A requested flush would wait for the loop's next task, which may be long.
+        flush();
       }
     }
   }

@@ -239,8 +239,9 @@ public final class NettyNetwork implements Network {
   private void runTick() {
     long now = loop.nanoTime();
     long elapsedNanos = Math.min(now - lastTickNanoTime, MAX_TICK_NANOS);
+    long stallNanos = now - lastTickNanoTime - elapsedNanos;
     lastTickNanoTime = now;
-    List.copyOf(connections).forEach(connection -> connection.onTick(elapsedNanos));
+    List.copyOf(connections).forEach(connection -> connection.onTick(elapsedNanos, stallNanos));
   }
 
   private void logFailure(String peerId, String reason) {

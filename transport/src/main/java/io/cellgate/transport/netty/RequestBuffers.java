@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -62,15 +63,13 @@ final class RequestBuffers {
       return true;
     }
     if (frameBytes <= limitBytes / MEDIUM_FRAME_DIVISOR
-        && mediumBytes + frameBytes <= limitBytes / 2
-        && !waitingFrames.containsKey(connection)) {
-      mediumFrames.put(connection, frameBytes);
-      mediumBytes += frameBytes;
+        && !waitingFrames.containsKey(connection)
+        && tryReserveMediumBytes(connection, frameBytes)) {
       return true;
     }
     waitingFrames.putIfAbsent(connection, frameBytes);
     grantFrames();
-    boolean isReserved = reservedFrames.containsKey(connection);
+    boolean isReserved = hasReservation(connection);
     connection.setWaitsForMemory(!isReserved);
     return isReserved;
   }
@@ -127,6 +126,33 @@ final class RequestBuffers {
       reservedBytes += frameBytes;
       next.setWaitsForMemory(false);
     }
+    grantLocalFrames();
+  }
+
+  /**
+   * Slow links to other sites can hold the whole limit for seconds, so waiting frames from this
+   * site may use the bytes of medium frames.
+   */
+  private void grantLocalFrames() {
+    for (NettyConnection connection : List.copyOf(waitingFrames.keySet())) {
+      // Resuming an earlier connection can close it, which grants frames too.
+      Integer frameBytes = waitingFrames.get(connection);
+      if (frameBytes != null
+          && connection.isPeerInLocalSite()
+          && tryReserveMediumBytes(connection, frameBytes)) {
+        waitingFrames.remove(connection);
+        connection.setWaitsForMemory(false);
+      }
+    }
+  }
+
+  private boolean tryReserveMediumBytes(NettyConnection connection, int frameBytes) {
+    if (mediumBytes + frameBytes > limitBytes / 2) {
+      return false;
+    }
+    mediumFrames.put(connection, frameBytes);
+    mediumBytes += frameBytes;
+    return true;
   }
 
   /**

@@ -131,6 +131,25 @@ class NettyNetworkTest {
   }
 
   @Test
+  void busyLoopSendsKeepalivesBetweenItsTasks() throws Exception {
+    try (EventLoops busyLoops = new EventLoops("busy", 1, fatalErrors::add)) {
+      NettyEventLoop busyLoop = busyLoops.getLoops().getFirst();
+      NettyNetwork network =
+          new NettyNetwork(busyLoop, new Credentials(1, "local", peers, SECRET, null, links));
+      Connection connection =
+          busyLoop.callAndWait(
+              () -> network.connect("server", Service.SHARD, createHandler(clientEvents::add)));
+      Runnable sendRequest = () -> connection.send(writer -> writer.writeString("open"));
+      busyLoop.execute(sendRequest);
+      assertThat(clientEvents.take()).isEqualTo("open");
+
+      busyLoop.execute(() -> runLongTasks(busyLoop, 5, sendRequest));
+
+      assertThat(clientEvents.take()).isEqualTo("open");
+    }
+  }
+
+  @Test
   void refusesWrongSecretClusterAndId() throws Exception {
     assertRefused(createNetwork(1, "local", "other".getBytes(UTF_8)), "different cluster secrets");
     assertRefused(createNetwork(2, "local", SECRET), "different cluster ids");
@@ -246,6 +265,16 @@ class NettyNetworkTest {
   void exceptionInTimerIsFatal() throws Exception {
     loop.schedule(1, () -> List.of().iterator().remove());
     assertThat(fatalErrors.take()).isInstanceOf(UnsupportedOperationException.class);
+  }
+
+  /** Each task takes less than half of the liveness timeout, and three take more than all of it. */
+  private static void runLongTasks(NettyEventLoop busyLoop, int taskCount, Runnable onComplete) {
+    if (taskCount == 0) {
+      onComplete.run();
+      return;
+    }
+    var _ = new CompletableFuture<>().completeOnTimeout(0, 850, MILLISECONDS).join();
+    busyLoop.executeAfterIo(() -> runLongTasks(busyLoop, taskCount - 1, onComplete));
   }
 
   private void assertRefused(NettyNetwork network, String expectedReason)

@@ -26,7 +26,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All connections on which a node receives requests share one budget. */
 @Timeout(120)
@@ -236,9 +235,6 @@ class RequestBuffersTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F127: two slow nodes of another site reserve the whole budget of replies",
-      withExceptions = AssertionError.class)
   void unfinishedRepliesOfASlowSiteLeaveRoomForALocalReply() throws Exception {
     int frameBytes = LIMIT_BYTES * 2 / 5;
     byte[] header = new ByteWriter().writeInt(frameBytes).toByteArray();
