@@ -407,9 +407,6 @@ class OpenDifferenceIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F139: the search runs backward",
-      withExceptions = AssertionFailedError.class)
   void overlappingDelimiterAgrees() throws Exception {
     checkAgreement("SELECT SUBSTRING_INDEX('a:::b', '::', -1)");
   }

@@ -112,6 +112,14 @@ final class StringSearch {
     }
     checkCost(text, delimiter);
     int step = delimiter.length();
+    boolean selectsPrefix = count > 0;
+    if (count < 0 && call.type().collation().getMaxCharacterBytes() > 1) {
+      // MySQL searches a multibyte character set only forward, which matters if matches overlap.
+      count += (text.length() - text.replace(delimiter, "").length()) / step + 1;
+      if (count <= 0) {
+        return text;
+      }
+    }
     int offset = count > 0 ? -step : text.length();
     for (long remaining = count; remaining != 0; remaining -= Long.signum(count)) {
       offset =
@@ -122,7 +130,7 @@ final class StringSearch {
         return text;
       }
     }
-    return count > 0 ? text.substring(0, offset) : text.substring(offset + step);
+    return selectsPrefix ? text.substring(0, offset) : text.substring(offset + step);
   }
 
   /** Returns the code points of {@code pattern}, with wildcards replaced and escapes removed. */
