@@ -3,11 +3,13 @@ package io.cellgate.node.primary;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.shard.LockMode;
 import io.cellgate.node.service.NodeContext;
 import io.cellgate.transport.protocol.NodeLink;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request.DeadlockProbe;
 import io.cellgate.transport.protocol.TransactionId;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -24,6 +26,8 @@ import java.util.SplittableRandom;
  *
  * <p>A step to many holders is wide. Its rate is limited, since w waiters for a row with h holders
  * make w × h edges. The probe of a holder finds a cycle with one wide step without that delay.
+ * A cycle can have more wide steps than the rate ever grants to one probe, so a waiter at which
+ * another's probe is refused queues for an exhaustive probe, which no rate or priority stops.
  */
 final class DeadlockDetector {
   /** Cycles that are no longer than this are found by any member's probe, and so at once. */
@@ -32,6 +36,13 @@ final class DeadlockDetector {
   private static final int MAX_NARROW_STEP_EDGES = 16;
 
   private record Step(OpenTransaction waiter, DeadlockProbe probe) {}
+
+  /** A {@link LockRequest} that is compared by value. */
+  private record AwaitedLock(ByteBuffer key, LockMode mode, boolean inserts, boolean checksGap) {
+    AwaitedLock(LockRequest request) {
+      this(ByteBuffer.wrap(request.key()), request.mode(), request.inserts(), request.checksGap());
+    }
+  }
 
   private final NodeContext context;
   private final PrimaryTerm term;
@@ -78,18 +89,36 @@ final class DeadlockDetector {
     BatchRun batch = step.waiter().running;
     List<LockOwner> owners = batch == null ? List.of() : batch.findAwaitedOwners();
     TransactionId initiator = step.probe().initiator();
-    boolean followsKnownCycle = step.probe().remainingHops() > INITIAL_HOPS;
-    if (owners.size() <= MAX_NARROW_STEP_EDGES || followsKnownCycle) {
+    if (owners.size() <= MAX_NARROW_STEP_EDGES) {
       return owners;
+    }
+    WideStepLimit.Key key = createStepKey(initiator, step.waiter());
+    boolean isFirstStep = key.waiter().equals(initiator);
+    if (step.probe().remainingHops() > INITIAL_HOPS) {
+      // Waiters for one lock have the same edges, except that the initiator has none to itself.
+      return isFirstStep || visits.tryAddVisit(step.probe().id(), new AwaitedLock(key.awaitedLock()))
+          ? owners
+          : List.of();
     }
     List<LockOwner> initiators =
         owners.stream().filter(owner -> owner.id.equals(initiator)).toList();
     if (!initiators.isEmpty()) {
       return initiators;
     }
-    return wideSteps.tryAcquire(createStepKey(initiator, step.waiter()), owners.size())
-        ? owners
-        : owners.stream().filter(this::hasRunningBatch).limit(MAX_NARROW_STEP_EDGES).toList();
+    if (wideSteps.tryAcquire(key, owners.size())) {
+      return owners;
+    }
+    if (!isFirstStep) {
+      queueExhaustiveProbe(step.waiter());
+    }
+    return owners.stream().filter(this::hasRunningBatch).limit(MAX_NARROW_STEP_EDGES).toList();
+  }
+
+  private void queueExhaustiveProbe(OpenTransaction waiter) {
+    wideSteps.queueExhaustiveProbe(
+        waiter.owner.id,
+        () -> hasRunningBatch(waiter.owner),
+        () -> followEdges(waiter, createExhaustiveProbe(waiter.owner.id)));
   }
 
   private boolean hasRunningBatch(LockOwner owner) {
@@ -112,7 +141,7 @@ final class DeadlockDetector {
         return false;
       }
       // This node cannot address the victim, so the cycle is followed again on its behalf.
-      probe = createProbe(probe.youngest(), Integer.MAX_VALUE).forwardTo(blocker.owner.id);
+      probe = createExhaustiveProbe(probe.youngest()).forwardTo(blocker.owner.id);
     } else if (probe.remainingHops() == 0
         && computePriority(blocker.owner.id) > computePriority(probe.initiator())) {
       return true;
@@ -144,6 +173,10 @@ final class DeadlockDetector {
     }
     steps.add(new Step(transaction, probe));
     return true;
+  }
+
+  private DeadlockProbe createExhaustiveProbe(TransactionId initiator) {
+    return createProbe(initiator, Integer.MAX_VALUE);
   }
 
   private DeadlockProbe createProbe(TransactionId initiator, int remainingHops) {

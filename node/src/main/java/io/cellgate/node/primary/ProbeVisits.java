@@ -4,11 +4,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.node.service.MemoryBudget;
-import io.cellgate.transport.protocol.TransactionId;
 import java.util.HashSet;
 import java.util.Set;
 
-/** The transactions of one primary that each recent deadlock probe has visited. */
+/** The transactions and locks of one primary that each recent deadlock probe has visited. */
 final class ProbeVisits {
   /** An estimate of the heap of one visit. */
   static final int VISIT_BYTES = 96;
@@ -16,7 +15,7 @@ final class ProbeVisits {
   /** A probe visits a transaction once in this time, or it would multiply in others' cycles. */
   private static final long VISIT_RETENTION_NANOS = SECONDS.toNanos(1);
 
-  private record Visit(long probeId, TransactionId transactionId) {}
+  private record Visit(long probeId, Object target) {}
 
   private final EventLoop loop;
   private final MemoryBudget.Account memory;
@@ -32,9 +31,9 @@ final class ProbeVisits {
    * Returns false if the visit is a repetition or does not fit the budget. The probe then stops,
    * and its waiter sends another.
    */
-  boolean tryAddVisit(long probeId, TransactionId transactionId) {
+  boolean tryAddVisit(long probeId, Object target) {
     boolean wasIdle = visits.isEmpty() && previousVisits.isEmpty();
-    Visit visit = new Visit(probeId, transactionId);
+    Visit visit = new Visit(probeId, target);
     long usedBytes = memory.getUsedBytes() + VISIT_BYTES;
     if (usedBytes > memory.getLimitBytes(1)
         || previousVisits.contains(visit)

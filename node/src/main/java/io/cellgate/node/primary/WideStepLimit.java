@@ -1,13 +1,16 @@
 package io.cellgate.node.primary;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.cellgate.node.service.ConcurrencyLimit;
 import io.cellgate.node.service.RecentKeySet;
 import io.cellgate.node.service.ReplicaScope;
 import io.cellgate.replication.consensus.RateLimiter;
 import io.cellgate.transport.protocol.TransactionId;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 
 /**
  * Limits the rate of a node's probe steps that pass from one waiter to many holders. A refused step
@@ -16,6 +19,7 @@ import java.util.Set;
  */
 final class WideStepLimit {
   private static final long EDGE_INTERVAL_NANOS = MICROSECONDS.toNanos(20);
+  private static final long EXHAUSTIVE_PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
   private static final int MAX_QUEUED_STEPS = 8192;
 
   /** Each primary can queue this many steps, even if the others have filled the node's queue. */
@@ -26,6 +30,7 @@ final class WideStepLimit {
 
   private final ReplicaScope loop;
   private final Set<Key> queuedKeys = new HashSet<>();
+  private final Set<TransactionId> queuedInitiators = new HashSet<>();
   private final RecentKeySet permittedKeys;
 
   WideStepLimit(ReplicaScope loop) {
@@ -55,6 +60,27 @@ final class WideStepLimit {
           });
     }
     return permittedKeys.removeKey(key);
+  }
+
+  /**
+   * Queues {@code startProbe} behind the node's other exhaustive probes, once per {@code
+   * initiator}. It is dropped if {@code isWaiting} has become false.
+   */
+  void queueExhaustiveProbe(TransactionId initiator, BooleanSupplier isWaiting, Runnable startProbe) {
+    ConcurrencyLimit limit = loop.getBudgets().exhaustiveProbes();
+    if (limit.getWaitingCount() >= MAX_QUEUED_STEPS || !queuedInitiators.add(initiator)) {
+      return;
+    }
+    loop.acquirePermit(limit, permit -> {
+      boolean wasWaiting = isWaiting.getAsBoolean();
+      loop.schedule(wasWaiting ? EXHAUSTIVE_PROBE_INTERVAL_NANOS : 0, () -> {
+        queuedInitiators.remove(initiator);
+        if (wasWaiting && isWaiting.getAsBoolean()) {
+          startProbe.run();
+        }
+        permit.cancel();
+      });
+    });
   }
 
   private boolean hasQueueCapacity() {

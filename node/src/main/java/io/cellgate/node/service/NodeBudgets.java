@@ -25,6 +25,7 @@ import io.cellgate.replication.consensus.RateLimiter;
  * @param wideProbeSteps deadlock probes that pass from one waiter to many holders
  * @param permittedProbeSteps those of them that got a permit and have not used it
  * @param wideProbeEdgeRate the edges of such steps that need no permit
+ * @param exhaustiveProbes deadlock probes that are exempt from the limits on such steps
  * @param mediumWriteRate the writes of medium transactions that overtake waiting bulk writes
  * @param stateSendRate the bytes of the states that this node sends
  */
@@ -50,6 +51,7 @@ public record NodeBudgets(
     ConcurrencyLimit wideProbeSteps,
     RecentKeySet permittedProbeSteps,
     RateLimiter wideProbeEdgeRate,
+    ConcurrencyLimit exhaustiveProbes,
     RateLimiter mediumWriteRate,
     RateLimiter stateSendRate) {
   private static final long MAX_UNFLUSHED_LOG_BYTES = 256 << 20;
@@ -97,6 +99,7 @@ public record NodeBudgets(
         new ConcurrencyLimit(1),
         new RecentKeySet(MAX_PERMITTED_PROBE_STEPS),
         new RateLimiter(WIDE_PROBE_EDGES_PER_SECOND, nanoTime),
+        new ConcurrencyLimit(1),
         new RateLimiter(memoryBytes / MEDIUM_WRITE_FILL_SECONDS, nanoTime),
         new RateLimiter(STATE_SEND_BYTES_PER_SECOND, nanoTime));
   }
