@@ -95,6 +95,11 @@ final class IdRange {
     }
   }
 
+  /** Returns a value above which only {@code user} has taken or claimed any. */
+  long getHighestUsedByOthers(Object user) {
+    return user.equals(lastUser) ? usedBeforeLastUser : Long.MAX_VALUE;
+  }
+
   /** Makes later values exceed {@code id}, whatever is released. */
   void skipThrough(long id) {
     used = Math.max(used, id);

@@ -93,6 +93,10 @@ final class IdSequence {
     range.releaseValues(user, highestUsed);
   }
 
+  synchronized long getHighestUsedByOthers(Object user) {
+    return range.getHighestUsedByOthers(user);
+  }
+
   /** Makes the next request read the counter. {@code id} is a refused value, or 0. */
   synchronized void invalidate(long id) {
     checkedVersion = -1;

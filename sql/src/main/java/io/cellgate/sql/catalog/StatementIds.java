@@ -56,6 +56,14 @@ public final class StatementIds {
     return sequence.tryClaim(createRequest(0, ids, Callback.of(_ -> {}, _ -> {})));
   }
 
+  /**
+   * Returns a value above which this statement owns all values up to its last allocated one,
+   * including those that its explicit values made the router skip.
+   */
+  public long getHighestUsedByOthers() {
+    return sequence.getHighestUsedByOthers(this);
+  }
+
   /** Lets this router generate again the values above {@code highestUsed}, which no row got. */
   public void release(long highestUsed) {
     sequence.releaseValues(this, highestUsed);

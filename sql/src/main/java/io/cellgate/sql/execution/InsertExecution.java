@@ -52,7 +52,7 @@ final class InsertExecution extends WriteExecution {
       inserted = InsertedRows.evaluate(insert, context);
       evaluationWarnings = program.canSkipRows() ? new Warnings().copyFrom(warnings) : null;
       if (table.findAutoIncrementColumn() >= 0) {
-        ids = new InsertIds(program, inserted.rows(), insert.rows().size(), getStatementIds());
+        ids = new InsertIds(program, inserted.rows(), insert.rows().size(), getStatementIds(), !context.commit());
       }
     }
     if (ids != null && !ids.assignIds(this)) {
@@ -79,7 +79,7 @@ final class InsertExecution extends WriteExecution {
       // Its shard's later rows would see half of this one.
       discardRequests(shard);
     }
-    return result.unclaimedIds();
+    return ids == null ? result.unclaimedIds() : ids.findIdsToClaim(result);
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.cellgate.sql.SqlError;
 import io.cellgate.sql.catalog.StatementIds;
 import io.cellgate.sql.program.InsertProgram;
 import io.cellgate.sql.program.InsertProgram.IdSource;
+import io.cellgate.sql.program.InsertResult;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Numbers;
 import java.util.ArrayDeque;
@@ -34,6 +35,12 @@ final class InsertIds {
   private final int statementRowCount;
   private final StatementIds ids;
 
+  /**
+   * Whether the transaction outlasts the statement. It then keeps its locks on the keys of rows that
+   * were not inserted, so no other statement may generate their values.
+   */
+  private final boolean keepsLocks;
+
   /** By row index. */
   private final BitSet generatedRows = new BitSet();
 
@@ -57,13 +64,15 @@ final class InsertIds {
       InsertProgram program,
       List<@Nullable Object[]> rows,
       int statementRowCount,
-      StatementIds ids) {
+      StatementIds ids,
+      boolean keepsLocks) {
     this.program = program;
     this.table = program.table().definition();
     this.column = table.findAutoIncrementColumn();
     this.rows = rows;
     this.statementRowCount = statementRowCount;
     this.ids = ids;
+    this.keepsLocks = keepsLocks;
     this.passesUnusedIdsOn = program.canSkipRows();
   }
 
@@ -114,6 +123,21 @@ final class InsertIds {
         : IdSource.GENERATED;
   }
 
+  /** Returns the unclaimed values of {@code result}'s rows that are stored or stay locked. */
+  List<Long> findIdsToClaim(InsertResult result) {
+    if (!keepsLocks) {
+      return result.unclaimedIds();
+    }
+    List<Long> idsToClaim = new ArrayList<>(result.unclaimedIds());
+    for (InsertResult.Conflict conflict : result.conflicts()) {
+      int index = conflict.rowNumber() - 1;
+      if (getSource(index) == IdSource.UNCLAIMED && conflict.id() != getId(index)) {
+        idsToClaim.add(getExplicitId(index));
+      }
+    }
+    return idsToClaim;
+  }
+
   /**
    * Returns true, and makes {@link #assignIds} start again, if an explicit value that was not
    * inserted has raised the generated ones. It does so once.
@@ -130,13 +154,18 @@ final class InsertIds {
       return false;
     }
     Arrays.stream(skipped).forEach(skippedRows::set);
-    ids.release(0);
     generatedRows.stream().forEach(index -> rows.get(index)[column] = null);
     generatedRows.clear();
     intervalEnds.clear();
     rowIndex = 0;
-    previousId = 0;
-    intervalEnd = 0;
+    if (keepsLocks) {
+      // Extends the last interval downwards.
+      previousId = ids.getHighestUsedByOthers();
+    } else {
+      ids.release(0);
+      previousId = 0;
+      intervalEnd = 0;
+    }
     return true;
   }
 
@@ -178,9 +207,12 @@ final class InsertIds {
 
   /**
    * Gives back what MySQL would not have used: the values of rows that it would not have reached or
-   * inserted.
+   * inserted. Does nothing if they stay locked.
    */
   void releaseUnusedIds(InsertOutcome outcome) {
+    if (keepsLocks) {
+      return;
+    }
     Map.Entry<Integer, Long> interval = intervalEnds.floorEntry(outcome.getLastReachedIndex());
     long highestUsed = interval == null ? 0 : interval.getValue();
     for (int index = 0; index < rows.size(); index++) {

@@ -98,7 +98,7 @@ final class InsertPage {
       }
       if (program.mode() != Mode.REPLACE) {
         ignoreOrThrow(writer.createDuplicateError(duplicate.index(), row));
-        addSkippedRow(newRow, Action.IGNORED, row);
+        addSkippedRow(newRow, Action.IGNORED, existingRow);
         return;
       }
       if (isReplacedInPlace() && Arrays.deepEquals(row.getValues(), existingRow.getValues())) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
+import io.cellgate.core.shard.Transaction;
 import io.cellgate.sql.catalog.AutoIncrementAllocator;
 import io.cellgate.sql.program.PageLimits;
 import io.cellgate.sql.schema.TableDefinition;
@@ -19,6 +20,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -106,9 +108,8 @@ class IdCounterTest {
 
   /** Updates buyer 1 and inserts two others, with the generated ids 3 to 5. */
   private void runUpsert(String newId) {
-    database.run(
-        "CREATE TABLE u (id INT AUTO_INCREMENT, buyer INT, PRIMARY KEY (id, buyer), UNIQUE KEY (buyer)) PARTITION BY KEY (buyer)");
-    database.run("INSERT INTO u (buyer) VALUES (1), (2)");
+    createTableWithUniqueBuyer();
+    database.run("INSERT INTO u (buyer) VALUES (2)");
     database.run(
         "INSERT INTO u (buyer) VALUES (1), (3), (4) ON DUPLICATE KEY UPDATE id = " + newId);
   }
@@ -152,6 +153,74 @@ class IdCounterTest {
     database.run("INSERT INTO t (buyer) VALUES (-1)");
 
     assertThat(database.run("SELECT id FROM t WHERE buyer = -1")).containsExactly("21");
+  }
+
+  /** Each statement locks the key of {@code lockedId} without inserting it. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {"(5, 1); 5", "(NULL, 1), (7, 2), (NULL, 3); 8"})
+  void failedInsertDoesNotReleaseLockedIds(String rows, long lockedId) {
+    createTableWithUniqueBuyer();
+    Transaction transaction = database.beginTransaction();
+    assertThatThrownBy(() -> database.run("INSERT INTO u VALUES " + rows, transaction))
+        .hasMessageContaining("Duplicate entry");
+
+    assertThat(allocateNextId()).isEqualTo(lockedId + 1);
+  }
+
+  /** The router's range contains 5, but not 200. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "INSERT IGNORE INTO u VALUES (5, 1); 5",
+        "INSERT IGNORE INTO u VALUES (200, 1); 200",
+        "INSERT INTO u VALUES (5, 1) ON DUPLICATE KEY UPDATE id = id; 5",
+        "INSERT INTO u VALUES (200, 1) ON DUPLICATE KEY UPDATE id = id; 200"
+      })
+  void lockedIdOfSkippedRowIsNotGenerated(String insert, long lockedId) {
+    createTableWithUniqueBuyer();
+    database.run(insert, database.beginTransaction());
+
+    assertThat(allocateNextId()).isEqualTo(lockedId + 1);
+  }
+
+  @Test
+  void repeatedInsertGeneratesLowerIdsWithoutReleasingLockedIds() {
+    createTableWithUniqueBuyer();
+    Transaction transaction = database.beginTransaction();
+    database.run("INSERT IGNORE INTO u VALUES (10, 1), (NULL, 2), (11, 3), (NULL, 4)", transaction);
+
+    assertThat(database.run("SELECT id FROM u ORDER BY buyer", transaction))
+        .containsExactly("1", "2", "11", "12");
+    assertThat(allocateNextId()).isEqualTo(15);
+  }
+
+  @Test
+  void autocommitInsertReleasesTheIdOfASkippedRow() {
+    createTableWithUniqueBuyer();
+    database.run("INSERT IGNORE INTO u VALUES (5, 1)");
+
+    assertThat(allocateNextId()).isEqualTo(2);
+  }
+
+  private void createTableWithUniqueBuyer() {
+    database.run(
+        "CREATE TABLE u (id INT AUTO_INCREMENT, buyer INT, PRIMARY KEY (id, buyer), UNIQUE KEY (buyer)) PARTITION BY KEY (buyer)");
+    database.run("INSERT INTO u (buyer) VALUES (1)");
+  }
+
+  /** Returns the value that another connection's insert into {@code u} gets. */
+  private long allocateNextId() {
+    TableDefinition table = database.catalogCache.getCatalog().findTable("app", "u");
+    CompletableFuture<Long> nextId = new CompletableFuture<>();
+    database
+        .getAllocator()
+        .beginStatement(database.cluster, database.loop, table)
+        .allocate(1, Callback.of(nextId::complete, nextId::completeExceptionally));
+    database.loop.runUntil(nextId::isDone);
+    return nextId.join();
   }
 
   @Test
