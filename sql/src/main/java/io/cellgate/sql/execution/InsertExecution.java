@@ -159,7 +159,7 @@ final class InsertExecution extends WriteExecution {
     @Nullable Object[] parameters = encoded.selectParameters(context.parameters());
     int maxRowCount = getRowsPerPage(encoded, table);
     int maxByteCount = getPageLimits(encoded).byteCount();
-    boolean reportsFailure = insert.rows().size() > 1;
+    boolean reportsFailure = insert.rows().size() > 1 || (ids != null && ids.locksUnclaimedId(0));
     long checkPosition =
         ids == null ? IdCounter.NO_RANGE_USED : getStatementIds().getCheckPosition();
     int start = 0;

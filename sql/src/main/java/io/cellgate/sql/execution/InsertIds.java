@@ -125,17 +125,22 @@ final class InsertIds {
 
   /** Returns the unclaimed values of {@code result}'s rows that are stored or stay locked. */
   List<Long> findIdsToClaim(InsertResult result) {
-    if (!keepsLocks) {
-      return result.unclaimedIds();
-    }
     List<Long> idsToClaim = new ArrayList<>(result.unclaimedIds());
     for (InsertResult.Conflict conflict : result.conflicts()) {
       int index = conflict.rowNumber() - 1;
-      if (getSource(index) == IdSource.UNCLAIMED && conflict.id() != getId(index)) {
+      if (locksUnclaimedId(index) && conflict.id() != getId(index)) {
         idsToClaim.add(getExplicitId(index));
       }
     }
+    InsertResult.Failure failure = result.failure();
+    if (failure != null && locksUnclaimedId(failure.rowNumber() - 1)) {
+      idsToClaim.add(getExplicitId(failure.rowNumber() - 1));
+    }
     return idsToClaim;
+  }
+
+  boolean locksUnclaimedId(int index) {
+    return keepsLocks && getSource(index) == IdSource.UNCLAIMED;
   }
 
   /**

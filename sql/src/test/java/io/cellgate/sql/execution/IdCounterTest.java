@@ -197,6 +197,20 @@ class IdCounterTest {
     assertThat(allocateNextId()).isEqualTo(15);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO u VALUES (200, 1) ON DUPLICATE KEY UPDATE buyer = NULL",
+        "INSERT INTO u VALUES (200, 1), (1, 1) ON DUPLICATE KEY UPDATE buyer = NULL"
+      })
+  void lockedIdOfFailedUpsertIsNotGenerated(String upsert) {
+    createTableWithUniqueBuyer();
+    assertThatThrownBy(() -> database.run(upsert, database.beginTransaction()))
+        .hasMessageContaining("cannot be null");
+
+    assertThat(allocateNextId()).isEqualTo(201);
+  }
+
   @Test
   void autocommitInsertReleasesTheIdOfASkippedRow() {
     createTableWithUniqueBuyer();
