@@ -1,11 +1,20 @@
 # F130: A failed INSERT releases ids that it still locks
 
-Verdict: open. It has no test.
+Verdict: fixed. Test: `IdCounterTest.failedInsertDoesNotReleaseLockedIds`, `IdCounterTest.lockedIdOfSkippedRowIsNotGenerated`, `IdCounterTest.lockedIdOfFailedUpsertIsNotGenerated`, `IdCounterTest.repeatedInsertGeneratesLowerIdsWithoutReleasingLockedIds`
 
-Known issue: after an `INSERT` fails or skips a duplicate in an open transaction, other inserts with generated ids can wait for that transaction, or get 1205. End the transaction promptly.
+Found by a model tester of the core, on 9fd846e0. After an `INSERT` failed or skipped a duplicate in an open transaction, other inserts with generated ids waited for that transaction, or got 1205.
+It showed in 6 of 6 runs, and in 0 of 6 on MySQL.
 
-Found by a model tester of the core, on 9fd846e0. It showed in 6 of 6 runs, and in 0 of 6 on MySQL.
+**Cause.** An insert locks its primary key before it meets a duplicate in another index, and the transaction keeps that lock. To reproduce MySQL's sequence of ids, `InsertIds.releaseUnusedIds` and
+`restartBelowSkippedIds` let the router generate such a row's id. An upsert or `INSERT IGNORE` did not even claim an id outside the router's range unless it stored it.
 
-**Cause, by reading.** `InsertIds.releaseUnusedIds` and `restartBelowSkippedIds` release ids whose rows the transaction has locked.
+**Fix.** In an open transaction an `INSERT` releases no id, and claims the explicit id of a row that failed or met a row with another id. A statement that is repeated below a skipped id
+takes its lower values from those that it made the router skip, so its own ids are still MySQL's. Not repeating it was rejected by reading: in `INSERT IGNORE ... VALUES (10), (NULL), (11)` with the
+first row skipped, the second would take 11 and the third would be ignored. Autocommit statements are unchanged, since their locks end with them.
 
-No fix was tried.
+With seven such statements on real processes, another connection's insert got 1205 after six before the fix, and after none with it. MySQL 8.4 gave it after none at `READ COMMITTED`, and after all at `REPEATABLE READ`.
+
+**Not changed.** By reading, an update that assigns a new id and then fails on another unique key also keeps the lock of that id, without a claim.
+
+**Cost.** In a transaction, the explicit id of a row that is not inserted moves later generated ids past it, and can need the round trips of a claim, as if it had been inserted. An id at the end of the column's range thus exhausts it.
+A shard reports an ignored row with the existing row's id instead of the proposed one, in the same format.

@@ -1,11 +1,19 @@
 # F133: A deadlock stays undetected if many shared holders also wait
 
-Verdict: open. It has no test.
+Verdict: fixed. Test: `WaitingHoldersScenarioTest.cycleRollsBackOneMemberAndNoHolder`
 
-Known issue: a deadlock of dozens of transactions on one shard can end with 1205 instead of 1213 if dozens of other waiting transactions share its locks. Lock rows that you will change with `FOR UPDATE`, and retry.
+Found by a model tester of the core, on 9fd846e0. A cycle of 30 transactions, whose rows had 40 or 100 more shared holders that waited too, ended with 1205 instead of 1213 in 4 of 4 runs, and in 0 of 3 controls.
 
-Found by a model tester of the core, on 9fd846e0. With 30 members and 40 or 100 holders it showed in 4 of 4 runs, and in 0 of 3 controls.
+**Cause.** A probe needs all steps of its cycle at once, and the members' probes exhausted `WideStepLimit`. A refused step goes to the first 16 waiting holders, which never included the next member.
 
-**Cause, by reading.** The probes exhaust `WideStepLimit`, and `DeadlockDetector.selectBlockers` then always takes the same 16 holders.
+**Failed attempt.** Choosing the 16 at random found the cycle in none of the test's six cases: the choice must be right at every refused step of one probe.
 
-No fix was tried.
+**Fix.** A waiter at which another transaction's probe is refused queues for an exhaustive probe, which no rate or priority stops. It is the kind of probe that already followed a known cycle, so the protocol is unchanged.
+A node starts one every 200 ms, in order of request. It passes to the holders of a lock once, however many of the transactions that it reaches wait for that lock.
+
+On real processes with 100 holders, the first error was 1205 at the timeout of 15 s in 2 of 2 runs before the fix, and 1213 within 0.3 s in 2 of 2 with it.
+
+**Cost.** Up to five more probes a second for each node. A cycle waits 200 ms for each waiter that is ahead in that queue, so behind hundreds of them its members can still get 1205 first.
+
+**Lead, not followed.** Three groups of 700 transactions each waited for a row that the next group had locked for share, without a cycle. On a shared machine the shard lost its primary and all got 1213, in most runs, with and without the fix.
+With groups of 200 it did not. By reading, every refused step still lists all holders, and one probe takes 33 such steps.
