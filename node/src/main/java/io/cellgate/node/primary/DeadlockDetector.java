@@ -25,8 +25,8 @@ import java.util.SplittableRandom;
  * the member with the highest priority still finds a cycle of any length with its next probe.
  *
  * <p>A step to many holders is wide. Its rate is limited, since w waiters for a row with h holders
- * make w × h edges. The probe of a holder finds a cycle with one wide step without that delay.
- * A cycle can have more wide steps than the rate ever grants to one probe, so a waiter at which
+ * make w × h edges. The probe of a holder finds a cycle with one wide step without that delay. A
+ * cycle can have more wide steps than the rate ever grants to one probe, so a waiter at which
  * another's probe is refused queues for an exhaustive probe, which no rate or priority stops.
  */
 final class DeadlockDetector {
@@ -96,7 +96,8 @@ final class DeadlockDetector {
     boolean isFirstStep = key.waiter().equals(initiator);
     if (step.probe().remainingHops() > INITIAL_HOPS) {
       // Waiters for one lock have the same edges, except that the initiator has none to itself.
-      return isFirstStep || visits.tryAddVisit(step.probe().id(), new AwaitedLock(key.awaitedLock()))
+      return isFirstStep
+              || visits.tryAddVisit(step.probe().id(), new AwaitedLock(key.awaitedLock()))
           ? owners
           : List.of();
     }

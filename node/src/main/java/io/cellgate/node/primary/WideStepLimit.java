@@ -66,21 +66,26 @@ final class WideStepLimit {
    * Queues {@code startProbe} behind the node's other exhaustive probes, once per {@code
    * initiator}. It is dropped if {@code isWaiting} has become false.
    */
-  void queueExhaustiveProbe(TransactionId initiator, BooleanSupplier isWaiting, Runnable startProbe) {
+  void queueExhaustiveProbe(
+      TransactionId initiator, BooleanSupplier isWaiting, Runnable startProbe) {
     ConcurrencyLimit limit = loop.getBudgets().exhaustiveProbes();
     if (limit.getWaitingCount() >= MAX_QUEUED_STEPS || !queuedInitiators.add(initiator)) {
       return;
     }
-    loop.acquirePermit(limit, permit -> {
-      boolean wasWaiting = isWaiting.getAsBoolean();
-      loop.schedule(wasWaiting ? EXHAUSTIVE_PROBE_INTERVAL_NANOS : 0, () -> {
-        queuedInitiators.remove(initiator);
-        if (wasWaiting && isWaiting.getAsBoolean()) {
-          startProbe.run();
-        }
-        permit.cancel();
-      });
-    });
+    loop.acquirePermit(
+        limit,
+        permit -> {
+          boolean wasWaiting = isWaiting.getAsBoolean();
+          loop.schedule(
+              wasWaiting ? EXHAUSTIVE_PROBE_INTERVAL_NANOS : 0,
+              () -> {
+                queuedInitiators.remove(initiator);
+                if (wasWaiting && isWaiting.getAsBoolean()) {
+                  startProbe.run();
+                }
+                permit.cancel();
+              });
+        });
   }
 
   private boolean hasQueueCapacity() {

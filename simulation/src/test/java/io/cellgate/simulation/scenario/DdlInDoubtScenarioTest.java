@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
-import io.cellgate.simulation.workload.Gateway;
 import io.cellgate.simulation.fault.CommitStep;
+import io.cellgate.simulation.workload.Gateway;
 import io.cellgate.simulation.workload.ScriptedSql;
 import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.CatalogCache;
@@ -81,8 +81,8 @@ final class DdlInDoubtScenarioTest extends Scenario {
     Callback<Catalog> callback = Callback.of(result::complete, result::completeExceptionally);
     gateway
         .process()
-        .execute(
-            () -> new CatalogCache().refresh(gateway.cluster(), gateway.process(), _ -> true, callback));
+        .execute(() ->
+            new CatalogCache().refresh(gateway.cluster(), gateway.process(), _ -> true, callback));
     simulation.waitUntilSolved(() -> result.isDone() ? null : "the catalog read does not finish");
     if (result.isCompletedExceptionally()) {
       throw (DatabaseException) result.exceptionNow();

@@ -11,7 +11,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Each member of a long cycle waits for a row whose other shared holders wait outside the cycle. */
+/**
+ * Each member of a long cycle waits for a row whose other shared holders wait outside the cycle.
+ */
 final class WaitingHoldersScenarioTest extends Scenario {
   private static final int CYCLE_LENGTH = 30;
 

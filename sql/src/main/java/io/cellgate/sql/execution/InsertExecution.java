@@ -52,7 +52,13 @@ final class InsertExecution extends WriteExecution {
       inserted = InsertedRows.evaluate(insert, context);
       evaluationWarnings = program.canSkipRows() ? new Warnings().copyFrom(warnings) : null;
       if (table.findAutoIncrementColumn() >= 0) {
-        ids = new InsertIds(program, inserted.rows(), insert.rows().size(), getStatementIds(), !context.commit());
+        ids =
+            new InsertIds(
+                program,
+                inserted.rows(),
+                insert.rows().size(),
+                getStatementIds(),
+                !context.commit());
       }
     }
     if (ids != null && !ids.assignIds(this)) {

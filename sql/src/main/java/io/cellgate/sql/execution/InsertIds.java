@@ -36,8 +36,8 @@ final class InsertIds {
   private final StatementIds ids;
 
   /**
-   * Whether the transaction outlasts the statement. It then keeps its locks on the keys of rows that
-   * were not inserted, so no other statement may generate their values.
+   * Whether the transaction outlasts the statement. It then keeps its locks on the keys of rows
+   * that were not inserted, so no other statement may generate their values.
    */
   private final boolean keepsLocks;
 

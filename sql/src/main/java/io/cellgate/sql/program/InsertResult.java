@@ -30,8 +30,8 @@ public record InsertResult(
    * The outcome of one row.
    *
    * @param deletedCount the rows that REPLACE counts as deleted
-   * @param id the AUTO_INCREMENT value of the row as it was written, or would have been; for
-   *     {@link Action#IGNORED}, that of the existing row
+   * @param id the AUTO_INCREMENT value of the row as it was written, or would have been; for {@link
+   *     Action#IGNORED}, that of the existing row
    */
   public record Conflict(int rowNumber, Action action, int deletedCount, long id) {
     private void writeTo(ByteWriter writer) {
