@@ -1,11 +1,12 @@
 # F132: A grouped join of one row rounds quotients
 
-Verdict: open. Test: `OpenDifferenceIT.quotientInGroupedJoinOfOneRowAgrees`
-
-Known issue: in a grouped join of single rows, `AVG(n/7)` or `SUM(n/7)` can round each quotient to four digits where MySQL does not. `CAST` the quotient to the scale that you need.
+Verdict: fixed. Test: `ValuesIT.cellgateGivesTheExpectedValues`
 
 Found by a model tester of the core, on 9fd846e0. `AVG(o.n/7)` gave 0.57140000, and 0.57142857 in MySQL. Of 468 statements aimed at F106, 117 differed.
 
-**Cause, by reading.** `AggregateRules.adjustAggregates` looks for constant tables only beside `DISTINCT`.
+**Cause.** `AggregateRules.adjustAggregates` looked for constant tables only beside `DISTINCT`. If every table has a constant unique key, MySQL reads them all in advance and needs no temporary table.
 
-No fix was tried.
+**Fix.** `SingleRowJoin` recognizes such a join, in any order of the tables and through chains of equalities. Of 36,826 generated grouped statements, 4,502 more agree with MySQL, and none that agreed differs.
+The 7,271 that differ before and after are [another bug](X-sql-quotients-depend-on-plan.md).
+
+**Cost.** None.

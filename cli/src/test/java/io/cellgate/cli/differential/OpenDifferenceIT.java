@@ -379,31 +379,26 @@ class OpenDifferenceIT {
 
   @Test
   @ExpectedToFail(
-      value = "F132: the quotient is rounded",
+      value = "X-sql: the quotient is rounded, where MySQL removes the constant grouping key",
       withExceptions = AssertionFailedError.class)
-  void quotientInGroupedJoinOfOneRowAgrees() throws Exception {
-    for (ProtocolClient client : List.of(mysql, cellgate)) {
-      client.requireSuccess("CREATE TABLE dividends (id INT PRIMARY KEY, n INT, g INT)");
-      client.requireSuccess("INSERT INTO dividends VALUES (1, 4, 1)");
-      client.requireSuccess("CREATE TABLE labels (id INT PRIMARY KEY, m INT, h INT)");
-      client.requireSuccess("INSERT INTO labels VALUES (1, 2, 1)");
-    }
-    checkAgreement(
-        "SELECT AVG(o.n / 7) FROM dividends o JOIN labels s ON s.id = o.id"
-            + " WHERE o.id = 1 GROUP BY s.h");
+  void quotientGroupedByFixedColumnAgrees() {
+    checkAgreement("SELECT AVG(total / 7) FROM readings WHERE price = 1 GROUP BY price");
   }
 
   @Test
   @ExpectedToFail(
-      value = "F138: the result has the digits of a time",
+      value = "X-sql: the parameter gets the digits of a time",
       withExceptions = AssertionFailedError.class)
-  void coalescedDateAsDecimalAgrees() throws Exception {
-    for (ProtocolClient client : List.of(mysql, cellgate)) {
-      client.requireSuccess(
-          "CREATE TABLE mixed_dates (id INT PRIMARY KEY, d DATE, dt DATETIME(2))");
-      client.requireSuccess("INSERT INTO mixed_dates VALUES (1, '2020-01-31', NULL)");
-    }
-    checkAgreement("SELECT CAST(COALESCE(d, dt) AS DECIMAL(22, 4)) FROM mixed_dates");
+  void coalescedDateParameterAsDecimalAgrees() {
+    checkAgreement("SELECT CAST(COALESCE(?, created) AS DECIMAL(20)) FROM documents with DATE:2020-01-31");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "X-sql: the alias gets the digits of a time, so no row is found",
+      withExceptions = AssertionFailedError.class)
+  void aliasOfCoalescedDateAsDoubleAgrees() {
+    checkAgreement("SELECT COALESCE(DATE(created), created) AS since FROM documents" + " HAVING CAST(since AS DOUBLE) = 20240131");
   }
 
   @Test

@@ -93,6 +93,7 @@ class ValuesIT {
       strings = {
         "NULLIF(YEAR(day), 0) DIV -3 FROM t",
         "NULLIF(-3e0, id) FROM t",
+        "ANY_VALUE(COALESCE(day, NOW())) / 7 FROM t",
         "NULLIF(?, starts) FROM t with STRING:2024-03-31 23:59:59",
         "CAST(? AS DOUBLE) with TIME:PT-1H",
         "EXTRACT(HOUR FROM ?) with STRING:12:30:45",

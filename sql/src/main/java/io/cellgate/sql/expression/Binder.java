@@ -12,6 +12,7 @@ import io.cellgate.sql.type.TypeKind;
 import io.cellgate.sql.type.TypeNames;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Turns syntax into typed expressions. What it does not implement is error 1235. */
@@ -24,6 +25,9 @@ public final class Binder {
   private final ComparisonBinder comparisons;
   private final ArithmeticBinder arithmetic;
   private final FunctionBinder functions;
+
+  /** How many names were resolved to a computed item of the select list. */
+  private int aliasCount;
 
   public Binder(Scope scope) {
     this.scope = scope;
@@ -41,6 +45,9 @@ public final class Binder {
     }
     int earlierVariableCount = scope.getVariableCount();
     BoundExpression resolved = scope.resolve(node);
+    if (node instanceof Expression.Column && resolved instanceof Call) {
+      aliasCount++;
+    }
     BoundExpression bound = resolved != null ? resolved : bindSyntax(node);
     BoundExpression result =
         bound.type().equals(SqlType.HEXADECIMAL)
@@ -294,7 +301,16 @@ public final class Binder {
       throw SqlError.unsupported("CAST of a choice among parameters to TIME; cast each parameter");
     }
     expectType(node, type.kind() == TypeKind.BIGINT ? SqlType.BIGINT : type);
+    int earlierAliasCount = aliasCount;
     BoundExpression operand = bind(node);
+    // MySQL can read an alias from a temporary table, in which a DATE has become a DATETIME.
+    boolean keepsDateBranches = type.getFamily().isNumber() && aliasCount == earlierAliasCount;
+    Function<BoundExpression, Call> conversion =
+        value ->
+            Call.of(
+                Operator.CAST,
+                type,
+                keepsDateBranches ? Coercions.convertDateChoice(value, type) : value);
     Coercions.checkConvertible(operand.type(), type);
     if (type.getFamily() == TypeFamily.FLOATING_POINT) {
       Coercions.checkNoTimeParameter(operand);
@@ -313,7 +329,7 @@ public final class Binder {
     } else if (castsEachBranch(operand.type(), type)
         && operand instanceof Call call
         && call.operator() == Operator.CASE) {
-      return Coercions.mapBranches(call, type, branch -> Call.of(Operator.CAST, type, branch));
+      return Coercions.mapBranches(call, type, conversion::apply);
     } else if (type.getFamily().isNumber()
         && type.kind() != TypeKind.BIGINT
         && Coercions.hasTemporalOrEnumBranch(operand)) {
@@ -323,7 +339,7 @@ public final class Binder {
         && (operand.type().kind() == TypeKind.ENUM || Coercions.isHexadecimal(operand))) {
       operand = coercions.toNumber(operand);
     }
-    return Call.of(Operator.CAST, type, operand);
+    return conversion.apply(operand);
   }
 
   /**

@@ -6,12 +6,16 @@ import io.cellgate.sql.type.TypeFamily;
 import io.cellgate.sql.type.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /** MySQL's implicit conversions: decides the type that operands need, and converts them to it. */
 final class Coercions {
   static final SqlType PRECISE_DATETIME = SqlType.ofDateTime(SqlType.MAX_SECONDS_SCALE);
   static final SqlType PRECISE_TIME = SqlType.ofTime(SqlType.MAX_SECONDS_SCALE);
+
+  private static final Set<Operator> DATE_CHOICES =
+      Set.of(Operator.CASE, Operator.COALESCE, Operator.ANY_VALUE);
 
   /**
    * Returns {@code operand} as a value of the family, and for strings the collation, of {@code
@@ -53,7 +57,7 @@ final class Coercions {
     if (type.getFamily().isNumber()) {
       checkNoTimeParameter(operand);
     }
-    if (type.getFamily().isNumber() && hasDateBranch(operand)) {
+    if (type.getFamily().isNumber() && hasDateBranch(operand, DATE_CHOICES)) {
       // MySQL's number has the digits of a time in some contexts only.
       throw SqlError.unsupported("a choice between a DATE and a DATETIME as a number; add a CAST");
     }
@@ -147,14 +151,42 @@ final class Coercions {
         : branch;
   }
 
-  private static boolean hasDateBranch(BoundExpression operand) {
+  /**
+   * Returns the operand of a CAST to the numeric type {@code target}. A choice between a DATE and a
+   * DATETIME becomes a choice between their numbers, so that the DATE gets no digits of a time.
+   */
+  static BoundExpression convertDateChoice(BoundExpression operand, SqlType target) {
+    // For an integer, COALESCE and ANY_VALUE convert their result to a DATETIME first.
+    Set<Operator> choices =
+        target.getFamily() == TypeFamily.INTEGER ? Set.of(Operator.CASE) : DATE_CHOICES;
+    return hasDateBranch(operand, choices) ? convertDateBranches(operand, choices) : operand;
+  }
+
+  private static BoundExpression convertDateBranches(
+      BoundExpression operand, Set<Operator> choices) {
+    SqlType exact = SqlType.ofDecimal(SqlType.MAX_SECONDS_SCALE);
+    if (!(operand instanceof Call call) || !hasDateBranch(call, choices)) {
+      return Call.of(Operator.CONVERT, exact, operand);
+    }
+    UnaryOperator<BoundExpression> conversion = branch -> convertDateBranches(branch, choices);
+    return switch (call.operator()) {
+      case CASE -> mapBranches(call, exact, conversion);
+      case COALESCE, ANY_VALUE ->
+          new Call(call.operator(), exact, call.operands().stream().map(conversion).toList());
+      default -> conversion.apply(call.operands().getFirst());
+    };
+  }
+
+  /** Returns whether {@code operand} is a DATETIME whose {@code choices} can select a DATE. */
+  private static boolean hasDateBranch(BoundExpression operand, Set<Operator> choices) {
     if (!(operand instanceof Call call) || call.type().kind() != TypeKind.DATETIME) {
       return false;
     }
     return switch (call.operator()) {
       case CONVERT, BRANCH_CONVERT -> call.getOperandType(0).kind() == TypeKind.DATE;
-      case CASE, COALESCE -> call.operands().stream().anyMatch(Coercions::hasDateBranch);
-      default -> false;
+      default ->
+          choices.contains(call.operator())
+              && call.operands().stream().anyMatch(branch -> hasDateBranch(branch, choices));
     };
   }
 

@@ -24,7 +24,9 @@ final class AggregateRules {
           .toList();
     }
     boolean hasDistinct = aggregates.stream().anyMatch(Aggregate::distinct);
-    if (isSorted || (hasDistinct && !readsOuterTable(groupKeys, from))) {
+    if (isSorted
+        || (hasDistinct && !readsOuterTable(groupKeys, from))
+        || SingleRowJoin.hasOnlyConstantTables(from)) {
       return aggregates;
     }
     // MySQL keeps unordered groups in a temporary table, whose columns round each quotient. With
