@@ -390,7 +390,8 @@ class OpenDifferenceIT {
       value = "X-sql: the parameter gets the digits of a time",
       withExceptions = AssertionFailedError.class)
   void coalescedDateParameterAsDecimalAgrees() {
-    checkAgreement("SELECT CAST(COALESCE(?, created) AS DECIMAL(20)) FROM documents with DATE:2020-01-31");
+    checkAgreement(
+        "SELECT CAST(COALESCE(?, created) AS DECIMAL(20)) FROM documents with DATE:2020-01-31");
   }
 
   @Test
@@ -398,7 +399,9 @@ class OpenDifferenceIT {
       value = "X-sql: the alias gets the digits of a time, so no row is found",
       withExceptions = AssertionFailedError.class)
   void aliasOfCoalescedDateAsDoubleAgrees() {
-    checkAgreement("SELECT COALESCE(DATE(created), created) AS since FROM documents" + " HAVING CAST(since AS DOUBLE) = 20240131");
+    checkAgreement(
+        "SELECT COALESCE(DATE(created), created) AS since FROM documents"
+            + " HAVING CAST(since AS DOUBLE) = 20240131");
   }
 
   @Test
