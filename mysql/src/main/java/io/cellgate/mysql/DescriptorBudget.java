@@ -66,8 +66,22 @@ public final class DescriptorBudget {
     acquiredCount--;
   }
 
+  /** Returns how many of {@code capacity} connections are kept for accounts that hold few. */
+  public static long computeLoginReserve(long capacity) {
+    return capacity / 16;
+  }
+
+  /** Returns how many connections the open files of cursors leave room for. */
+  public synchronized long getConnectionCapacity() {
+    return Math.max(0, getCapacity() - fileCount);
+  }
+
   synchronized boolean tryAcquireForFile() {
-    boolean isGranted = fileCount < getCapacity() / DESCRIPTORS_PER_FILE && tryAcquire();
+    long capacity = getCapacity();
+    boolean isGranted =
+        fileCount < capacity / DESCRIPTORS_PER_FILE
+            && acquiredCount < capacity - computeLoginReserve(capacity)
+            && tryAcquire();
     fileCount += isGranted ? 1 : 0;
     return isGranted;
   }

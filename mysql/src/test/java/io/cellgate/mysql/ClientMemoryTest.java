@@ -165,6 +165,18 @@ class ClientMemoryTest {
     assertThat(descriptors.tryAcquire()).isTrue();
   }
 
+  @Test
+  void cursorFilesLeaveTheLoginReserve() {
+    DescriptorBudget descriptors =
+        new DescriptorBudget(() -> DescriptorBudget.RESERVED_COUNT + 64, () -> 0);
+    for (int count = 0; count < 59; count++) {
+      assertThat(descriptors.tryAcquire()).isTrue();
+    }
+    assertThat(descriptors.tryAcquireForFile()).isTrue();
+    assertThat(descriptors.tryAcquireForFile()).isFalse();
+    assertThat(descriptors.getConnectionCapacity()).isEqualTo(63);
+  }
+
   private void executeWithCursor(List<byte[]> rows) {
     client.sendCommand(PREPARE, "");
     client.readPayload();

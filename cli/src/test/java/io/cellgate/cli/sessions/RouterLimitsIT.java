@@ -15,6 +15,7 @@ import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
@@ -168,6 +169,16 @@ class RouterLimitsIT {
   @Test
   void connectionsBeyondDescriptorLimitAreRefused() {
     connectUntilRefused();
+  }
+
+  @Test
+  void accountAtDescriptorLimitLeavesConnectionsForAnother() throws SQLException {
+    execute(connection, "CREATE USER reader IDENTIFIED BY 'secret'", "GRANT SELECT ON *.* TO reader");
+    connectUntilRefused();
+    String url = cluster.getJdbcUrl(TestCluster.Driver.MYSQL, "a", database);
+    try (Connection reader = DriverManager.getConnection(url, "reader", "secret")) {
+      assertThat(queryRows(reader, "SELECT 1")).containsExactly("1");
+    }
   }
 
   /** These connections log in, because a socket that does not is closed for a new one after 1 s. */

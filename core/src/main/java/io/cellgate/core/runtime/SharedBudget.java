@@ -12,7 +12,7 @@ public final class SharedBudget {
   /** Stands for all clients without rights. Together they can hold only one small share. */
   public static final long RESTRICTED_OWNER = -1;
 
-  private static final int SMALL_SHARES_PER_CAPACITY = 64;
+  public static final int SMALL_SHARES_PER_CAPACITY = 64;
   private static final int SMALL_SHARES_IN_RESERVE = 8;
 
   private final String purpose;

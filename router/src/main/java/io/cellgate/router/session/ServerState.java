@@ -4,6 +4,9 @@ import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.Counters;
 import io.cellgate.core.runtime.SharedBudget;
+import io.cellgate.mysql.DescriptorBudget;
+import io.cellgate.mysql.MysqlConnection;
+import io.cellgate.mysql.ProtocolError;
 import io.cellgate.router.variables.SessionSettings;
 import io.cellgate.router.variables.SystemVariables;
 import io.cellgate.sql.ast.AccessLevel;
@@ -34,7 +37,9 @@ final class ServerState {
   final SharedBudget memoryBudget;
   final ConnectionIds connectionIds;
   final KillService kills;
+  final DescriptorBudget descriptors = DescriptorBudget.createForProcess();
   final Semaphore connectionPermits;
+  final ConnectionShares connectionShares;
 
   /** Of the connections, those of accounts without rights. */
   final SharedBudget restrictedConnectionPermits;
@@ -63,6 +68,9 @@ final class ServerState {
             "large commands, prepared statements, cursors, savepoints, warnings and user variables",
             limits.sharedMemoryBytes());
     connectionPermits = new Semaphore(limits.maxConnections());
+    connectionShares =
+        new ConnectionShares(
+            () -> Math.min(limits.maxConnections(), descriptors.getConnectionCapacity()));
     restrictedConnectionPermits = new SharedBudget("connections", limits.maxConnections());
     transactionPermits =
         new SharedBudget("open read-write transactions", limits.maxOpenTransactions());
@@ -80,6 +88,12 @@ final class ServerState {
 
   int getConnectionCount() {
     return options.limits().maxConnections() - connectionPermits.availablePermits();
+  }
+
+  void refuseClient(MysqlConnection connection, String reason) {
+    counters.refusedConnections.increment();
+    connection.closeWithError(
+        ProtocolError.TOO_MANY_CONNECTIONS.toException("Too many connections: " + reason));
   }
 
   long getUptimeSeconds() {

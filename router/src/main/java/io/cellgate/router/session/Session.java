@@ -61,6 +61,9 @@ final class Session implements CommandHandler {
   /** Holds one permit if the account had no rights at login. */
   private final BudgetReservation restrictedPermit;
 
+  /** The owner whose {@link ConnectionShares} count includes this connection. */
+  private @Nullable Long shareOwner;
+
   /** The account of the last password check, which {@link #logIn} follows. */
   private @Nullable Account verifiedAccount;
 
@@ -133,7 +136,9 @@ final class Session implements CommandHandler {
       responder.sendError(e);
       return;
     }
-    if (database.isEmpty()) {
+    if (!tryAcquireShare()) {
+      server.refuseClient(connection, "the remaining ones are reserved for other accounts");
+    } else if (database.isEmpty()) {
       state.setDatabase(null);
       responder.sendOk();
     } else {
@@ -260,6 +265,7 @@ final class Session implements CommandHandler {
   @Override
   public void close() {
     state.loop.sessions.remove(connection.getId());
+    releaseShare();
     server.connectionPermits.release();
     restrictedPermit.releaseAll();
     state.accountChecks.close();
@@ -323,6 +329,25 @@ final class Session implements CommandHandler {
   /** Adds a small payload, and its copy in parameters or text. */
   private void setParseBytes(long byteCount) {
     parseMemory.setBytes(byteCount + 2L * connection.getUnreservedPayloadBytes());
+  }
+
+  /** A change of user to the same account keeps its share, even on a full router. */
+  private boolean tryAcquireShare() {
+    long owner = getBudgetOwner();
+    if (shareOwner == null || shareOwner != owner) {
+      releaseShare();
+      if (server.connectionShares.tryAcquire(owner, state.hasAccess(AccessLevel.ADMIN))) {
+        shareOwner = owner;
+      }
+    }
+    return shareOwner != null;
+  }
+
+  private void releaseShare() {
+    if (shareOwner != null) {
+      server.connectionShares.release(shareOwner);
+      shareOwner = null;
+    }
   }
 
   private void limitRestrictedConnections() {

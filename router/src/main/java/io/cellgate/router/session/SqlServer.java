@@ -7,9 +7,7 @@ import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.Counters;
 import io.cellgate.core.runtime.SharedBudget;
 import io.cellgate.mysql.CursorStorage;
-import io.cellgate.mysql.DescriptorBudget;
 import io.cellgate.mysql.MysqlConnection;
-import io.cellgate.mysql.ProtocolError;
 import io.cellgate.mysql.ServerSettings;
 import io.cellgate.router.variables.SystemVariables;
 import io.cellgate.sql.ast.AccessLevel;
@@ -38,7 +36,6 @@ public final class SqlServer implements AutoCloseable {
   private static final long HTTP_ACCOUNT_TIMEOUT_SECONDS = 2;
   private static final long DESCRIPTOR_COUNT_INTERVAL_NANOS = SECONDS.toNanos(2);
 
-  private final DescriptorBudget descriptors = DescriptorBudget.createForProcess();
   private final ServerState server;
   private final ServerSettings settings;
   private final CatalogRefresher catalogRefresher;
@@ -67,7 +64,7 @@ public final class SqlServer implements AutoCloseable {
             new CursorStorage(
                 Path.of(System.getProperty("java.io.tmpdir")),
                 MAX_CURSOR_BYTES,
-                descriptors,
+                server.descriptors,
                 Thread::startVirtualThread));
     for (int index = 0; index < loops.size(); index++) {
       loopsByChannelLoop.put(loops.get(index).loop().getExecutor(), server.loops.get(index));
@@ -167,7 +164,7 @@ public final class SqlServer implements AutoCloseable {
     MysqlConnection connection = new MysqlConnection(channel, id, settings, loop.responseBatch);
     String problem = acquireConnectionPermits();
     if (problem == null) {
-      var _ = channel.closeFuture().addListener(_ -> descriptors.release());
+      var _ = channel.closeFuture().addListener(_ -> server.descriptors.release());
       server.counters.connections.increment();
       Session session = new Session(server, loop, connection);
       loop.sessions.put(id, session);
@@ -183,7 +180,7 @@ public final class SqlServer implements AutoCloseable {
             }
           });
     } else {
-      refuseClient(connection, problem);
+      server.refuseClient(connection, problem);
     }
   }
 
@@ -191,25 +188,19 @@ public final class SqlServer implements AutoCloseable {
    * Takes a descriptor and a connection permit and returns null, or describes the reached limit.
    */
   private @Nullable String acquireConnectionPermits() {
-    if (!descriptors.tryAcquire()) {
-      return descriptors.describeLimit();
+    if (!server.descriptors.tryAcquire()) {
+      return server.descriptors.describeLimit();
     }
     if (!server.connectionPermits.tryAcquire()) {
-      descriptors.release();
+      server.descriptors.release();
       return "the limit is " + server.options.limits().maxConnections();
     }
     return null;
   }
 
-  private void refuseClient(MysqlConnection connection, String reason) {
-    server.counters.refusedConnections.increment();
-    connection.closeWithError(
-        ProtocolError.TOO_MANY_CONNECTIONS.toException("Too many connections: " + reason));
-  }
-
   /** Repeats, since the connections to nodes are opened as they are needed. */
   private void countDescriptors() {
-    Thread.startVirtualThread(descriptors::countOtherDescriptors);
+    Thread.startVirtualThread(server.descriptors::countOtherDescriptors);
     server.loops.getFirst().loop.schedule(DESCRIPTOR_COUNT_INTERVAL_NANOS, this::countDescriptors);
   }
 }

@@ -6,9 +6,11 @@ import static io.cellgate.router.session.Sql.queryRow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.mysql.cj.jdbc.JdbcConnection;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** One account cannot take the memory that another one needs. */
@@ -53,6 +55,45 @@ class AccountMemoryTest extends SessionFixture {
   }
 
   @Test
+  void accountLeavesConnectionsForOtherAccountsAndAdministrators() throws SQLException {
+    List<String> smallUsers = List.of("small1", "small2", "small3");
+    createReaders(smallUsers);
+    createReaders(List.of("app", "late"));
+    int port = startRouter(1 << 20);
+    for (int count = 0; count < 180; count++) {
+      connectAs("app", port);
+    }
+    assertFails(() -> connectAs("app", port), 1040);
+    for (String user : smallUsers) {
+      for (int count = 0; count < 3; count++) {
+        connectAs(user, port);
+      }
+      assertFails(() -> connectAs(user, port), 1040);
+    }
+    assertFails(() -> connectAs("late", port), 1040);
+    execute(server.connect(port), TOTAL);
+  }
+
+  @Test
+  void connectionShareFollowsChangeOfUserAndClose() throws SQLException {
+    createReaders(List.of("app", "other"));
+    int port = startRouter(1 << 20);
+    for (int count = 0; count < 179; count++) {
+      connectAs("app", port);
+    }
+    JdbcConnection changing = connectAs("app", port).unwrap(JdbcConnection.class);
+    Connection other = connectAs("other", port);
+    changing.changeUser("app", "secret");
+    changing.changeUser("other", "secret");
+    assertFails(() -> changing.changeUser("app", "secret"), 1040);
+    assertThat(changing.isValid(20)).isFalse();
+
+    other.close();
+    TestServer.waitUntil(() -> catchThrowable(() -> connectAs("app", port)) == null);
+    assertFails(() -> connectAs("app", port), 1040);
+  }
+
+  @Test
   void accountGetsLongSnapshotWhileAnotherHoldsAll() throws SQLException {
     execute(connection, "CREATE USER app IDENTIFIED BY 'secret'", "GRANT SELECT ON *.* TO app");
     int port = startRouter(1 << 20);
@@ -69,6 +110,15 @@ class AccountMemoryTest extends SessionFixture {
     assertFails(connection, "SAVEPOINT " + longName, 1059);
     assertFails(connection, "ROLLBACK TO SAVEPOINT " + longName, 1305);
     assertThat(queryRow(connection, "SHOW WARNINGS")).hasSizeLessThan(600);
+  }
+
+  private void createReaders(List<String> users) throws SQLException {
+    for (String user : users) {
+      execute(
+          connection,
+          "CREATE USER " + user + " IDENTIFIED BY 'secret'",
+          "GRANT SELECT ON *.* TO " + user);
+    }
   }
 
   private int startRouter(long sharedMemoryBytes) {
