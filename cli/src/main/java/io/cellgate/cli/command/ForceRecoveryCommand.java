@@ -3,7 +3,6 @@ package io.cellgate.cli.command;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.node.NodeStatus;
-import io.cellgate.replication.EntryId;
 import io.cellgate.server.CommandException;
 import io.cellgate.server.admin.AdminRequest;
 import io.cellgate.server.admin.ClusterAdmin;
@@ -14,6 +13,7 @@ import io.cellgate.server.config.Placement;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -28,6 +28,7 @@ import picocli.CommandLine.Option;
         "Restarts shards that have no quorum from the replicas that are running. Without --accept-data-loss, it only states what may be lost.")
 final class ForceRecoveryCommand extends ClusterSubcommand {
   private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration COMPARISON_TIMEOUT = Duration.ofSeconds(30);
 
   @ArgGroup(multiplicity = "1")
   private Selection selection;
@@ -48,45 +49,78 @@ final class ForceRecoveryCommand extends ClusterSubcommand {
   @Override
   void execute(ClusterConfig config, PrintWriter output) {
     try (ClusterAdmin admin = new ClusterAdmin(config)) {
-      ClusterStatus status = admin.getStatus();
-      List<Integer> shards = selectShards(config, status);
-      printReplicas(shards, status, output);
-      shards.forEach(shard -> requireRunningQuorum(shard, status));
-      printPossibleLoss(shards, status, output);
+      ClusterStatus status = waitUntilLogsAreCompared(config, admin);
+      List<RecoveryPlan> plans = createPlans(config, status);
+      printReplicas(plans, status, output);
+      plans.forEach(ForceRecoveryCommand::requireRunningQuorum);
+      requireSingleHistory(plans, output);
+      printPossibleLoss(plans, output);
       if (!acceptDataLoss) {
         throw new CommandException(
             "nothing was changed; to proceed, repeat the command with --accept-data-loss");
       }
       List<String> nodeIds =
-          shards.stream()
-              .flatMap(shard -> getRunningReplicas(shard, status).stream())
+          plans.stream()
+              .flatMap(plan -> plan.running().stream())
               .map(ClusterStatus.Replica::node)
               .distinct()
               .toList();
+      long position = findHighestClock(status);
       List<String> errors =
           ClusterAdmin.formatErrors(
               admin.sendRequest(
                   nodeIds,
                   new AdminRequest.AcceptDataLoss(
-                      shards.stream()
+                      plans.stream()
                           .collect(
                               Collectors.toMap(
-                                  shard -> shard, shard -> findNewestLast(shard, status))))));
+                                  RecoveryPlan::shard, plan -> plan.findNewestLast(position))))));
       if (!errors.isEmpty()) {
-        throw new CommandException("some nodes did not answer:" + Polling.formatProblems(errors));
+        throw new CommandException(
+            "some nodes did not answer, but the recovery can still start within a minute:"
+                + Polling.formatProblems(errors));
       }
       Polling.waitUntilResolved(
           "the recovery did not finish",
           ELECTION_TIMEOUT,
           () -> {
             ClusterStatus current = admin.getStatus();
-            return shards.stream()
-                .filter(shard -> current.findPrimary(shard) == null)
-                .map(shard -> "shard " + shard + " elected no primary; see 'cluster status'")
+            return plans.stream()
+                .filter(plan -> current.findPrimary(plan.shard()) == null)
+                .map(ForceRecoveryCommand::describeMissingPrimary)
                 .toList();
           });
-      shards.forEach(shard -> output.println("Shard " + shard + " has a primary again."));
+      plans.forEach(plan -> output.println("Shard " + plan.shard() + " has a primary again."));
     }
+  }
+
+  /** Returns a status in which each shard that can recover has compared all its running logs. */
+  private ClusterStatus waitUntilLogsAreCompared(ClusterConfig config, ClusterAdmin admin) {
+    AtomicReference<ClusterStatus> latest = new AtomicReference<>();
+    Polling.waitUntilResolved(
+        "nothing was changed, because the logs could not be compared",
+        COMPARISON_TIMEOUT,
+        () -> {
+          ClusterStatus status = admin.getStatus();
+          latest.set(status);
+          return createPlans(config, status).stream()
+              .filter(plan -> plan.running().size() >= Placement.QUORUM_SIZE)
+              .filter(
+                  plan -> !plan.findUnconfirmedReplicas().equals(plan.findConflictingReplicas()))
+              .map(plan ->
+                  "the newest log, of %s, is not known to have the commits of %s; connect their nodes, or stop or empty those whose data may be discarded"
+                      .formatted(
+                          formatReplica(plan.findSource()),
+                          formatReplicas(plan.findUnconfirmedReplicas())))
+              .toList();
+        });
+    return requireNonNull(latest.get());
+  }
+
+  private List<RecoveryPlan> createPlans(ClusterConfig config, ClusterStatus status) {
+    return selectShards(config, status).stream()
+        .map(shard -> RecoveryPlan.fromStatus(shard, status))
+        .toList();
   }
 
   private List<Integer> selectShards(ClusterConfig config, ClusterStatus status) {
@@ -111,40 +145,75 @@ final class ForceRecoveryCommand extends ClusterSubcommand {
     return List.of(shard);
   }
 
-  private static List<ClusterStatus.Replica> getRunningReplicas(int shard, ClusterStatus status) {
-    return status.getReplicas(shard).stream().filter(replica -> replica.state() != null).toList();
-  }
-
-  /** Returns the term and index at which the newest running log ends, with the highest clock. */
-  private static EntryId findNewestLast(int shard, ClusterStatus status) {
-    long position =
-        status.replicas().stream()
-            .flatMap(replica -> Stream.ofNullable(replica.state()))
-            .mapToLong(state -> state.closedPosition() + state.lagNanos())
-            .max()
-            .orElseThrow();
-    return getRunningReplicas(shard, status).stream()
-        .map(replica -> requireNonNull(replica.state()).replication())
-        .map(log -> new EntryId(log.lastTerm(), log.lastIndex(), position))
-        .max(EntryId.LOG_ORDER)
+  private static long findHighestClock(ClusterStatus status) {
+    return status.replicas().stream()
+        .flatMap(replica -> Stream.ofNullable(replica.state()))
+        .mapToLong(state -> state.closedPosition() + state.lagNanos())
+        .max()
         .orElseThrow();
   }
 
-  private static void requireRunningQuorum(int shard, ClusterStatus status) {
-    int runningCount = getRunningReplicas(shard, status).size();
+  /** Only the operator knows which of two histories is the right one. */
+  private static void requireSingleHistory(List<RecoveryPlan> plans, PrintWriter output) {
+    List<RecoveryPlan> conflicts =
+        plans.stream().filter(plan -> !plan.findConflictingReplicas().isEmpty()).toList();
+    if (conflicts.isEmpty()) {
+      return;
+    }
+    output.println();
+    for (RecoveryPlan plan : conflicts) {
+      output.printf(
+          "Shard %d: the newest log, of %s, lacks commits of %s.%n",
+          plan.shard(),
+          formatReplica(plan.findSource()),
+          formatReplicas(plan.findConflictingReplicas()));
+    }
+    output.print(
+        """
+        If the node with the newest log was restored from the wrong backup, stop it, move its data directory away, and start it.
+        To keep that log instead, empty the other named replicas; see "A shard has no quorum" in docs/site-loss-runbook.md.
+        Then repeat the command if a shard still has no primary.
+        """);
+    throw new CommandException(
+        "nothing was changed, because the logs belong to different histories");
+  }
+
+  private static String describeMissingPrimary(RecoveryPlan plan) {
+    String problem = "shard " + plan.shard() + " has no primary; see 'cluster status'";
+    List<ClusterStatus.Replica> superseded = plan.findSupersededReplicas();
+    return superseded.isEmpty()
+        ? problem
+        : "%s, and repeat the command if it shows empty disks for %s, which missed an earlier forced recovery"
+            .formatted(problem, formatReplicas(superseded));
+  }
+
+  private static String formatReplicas(List<ClusterStatus.Replica> replicas) {
+    return replicas.stream()
+        .map(ForceRecoveryCommand::formatReplica)
+        .collect(Collectors.joining(", "));
+  }
+
+  private static String formatReplica(ClusterStatus.Replica replica) {
+    return replica.id().equals(replica.node())
+        ? replica.id()
+        : replica.id() + " on " + replica.node();
+  }
+
+  private static void requireRunningQuorum(RecoveryPlan plan) {
+    int runningCount = plan.running().size();
     if (runningCount < Placement.QUORUM_SIZE) {
       throw new CommandException(
           "only %d replicas of shard %d are running, and recovery takes %d; start more nodes, with empty data directories if need be, or use 'cluster replace-node'"
-              .formatted(runningCount, shard, Placement.QUORUM_SIZE));
+              .formatted(runningCount, plan.shard(), Placement.QUORUM_SIZE));
     }
   }
 
   private static void printReplicas(
-      List<Integer> shards, ClusterStatus status, PrintWriter output) {
+      List<RecoveryPlan> plans, ClusterStatus status, PrintWriter output) {
     TextTable table =
         new TextTable("REPLICA", "NODE", "ROLE", "TERM", "LAST TERM", "LAST INDEX", "NOTE");
-    for (int shard : shards) {
-      for (ClusterStatus.Replica replica : status.getReplicas(shard)) {
+    for (RecoveryPlan plan : plans) {
+      for (ClusterStatus.Replica replica : status.getReplicas(plan.shard())) {
         NodeStatus state = replica.state();
         table.addRow(
             replica.id(),
@@ -159,24 +228,25 @@ final class ForceRecoveryCommand extends ClusterSubcommand {
     table.print(output);
   }
 
-  private static void printPossibleLoss(
-      List<Integer> shards, ClusterStatus status, PrintWriter output) {
+  private static void printPossibleLoss(List<RecoveryPlan> plans, PrintWriter output) {
     output.println();
-    for (int shard : shards) {
+    for (RecoveryPlan plan : plans) {
       output.printf(
-          "Shard %d would continue from the logs of %s.%n",
-          shard,
-          getRunningReplicas(shard, status).stream()
-              .map(ClusterStatus.Replica::id)
-              .collect(Collectors.joining(", ")));
+          "Shard %d would continue from the newest running log, that of %s.%n",
+          plan.shard(), formatReplica(plan.findSource()));
+      for (ClusterStatus.Replica replica : plan.findSupersededReplicas()) {
+        output.printf(
+            "  %s missed an earlier forced recovery, and is emptied if it has applied writes that this log lacks.%n",
+            formatReplica(replica));
+      }
     }
     output.print(
         """
         What may be lost:
-          - every acknowledged write that is in none of these logs, even if a stopped replica has it;
+          - every acknowledged write that the newest running log lacks, even if another replica has it;
           - the shard's part of cross-shard transactions among those writes, while other shards keep theirs;
           - the promise of position tokens issued for those writes.
-        If the stopped nodes can return, start them instead: all five replicas recover by themselves while at most two disks are empty.
+        If the stopped nodes can return, start them instead: five running replicas recover by themselves if at most two have an empty disk or commits that the newest log lacks.
         If they return after the recovery, their replicas of these shards discard those writes.
         First stop every node that is down, or power off its machine. Do the same, for good, with the old machine of every node that was rebuilt or replaced.
         Three of them that are only hung or cut off can form a second quorum, whose acknowledged writes are lost.

@@ -184,7 +184,7 @@ class HistoryConflictIT {
     return cluster.getStatus().findPrimary(0).state().replication().term();
   }
 
-  private static void waitUntilApplied(TestCluster cluster, List<ReplicaSpec> replicas) {
+  static void waitUntilApplied(TestCluster cluster, List<ReplicaSpec> replicas) {
     long index = cluster.getStatus().findPrimary(0).state().replication().committedIndex();
     for (ReplicaSpec replica : replicas) {
       Waiting.waitUntil(

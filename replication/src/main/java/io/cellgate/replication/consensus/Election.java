@@ -4,6 +4,7 @@ import static io.cellgate.replication.EntryId.LOG_ORDER;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cellgate.replication.EntryId;
+import io.cellgate.replication.HistoryNotes;
 import io.cellgate.replication.RecoveryEpoch;
 import io.cellgate.replication.ReplicatedLog;
 import io.cellgate.replication.consensus.RaftMessage.VoteKind;
@@ -44,6 +45,9 @@ final class Election {
 
   /** The voters whose last grant named a commit that this log lacks, for the status. */
   private final BitSet contradictingVoters = new BitSet();
+
+  /** The voters whose last response named a commit that this log has, for the status. */
+  private final BitSet containedVoters = new BitSet();
 
   /** Whether a candidate's log was in a later recovery epoch than this one, for the status. */
   private boolean missedRecovery;
@@ -108,6 +112,7 @@ final class Election {
   void promiseLease(int primary, long now) {
     promisedLeaseExpiry = now + ReplicatedLog.LEASE_NANOS;
     contradictingVoters.clear();
+    containedVoters.clear();
     missedRecovery = false;
     awaitTimeout(primary, now);
   }
@@ -220,17 +225,21 @@ final class Election {
   void onVoteResponse(int voter, VoteResponse response) {
     reportedRecoveryStates.put(voter, response.recoveryState());
     reportedIncarnations.put(voter, response.incarnation());
-    boolean contradicts =
-        response.recoveryState() != RecoveryState.LOSS_ACCEPTED
-            && log.getTermStarts().excludesEntry(response.committed(), response.termStarts());
+    boolean lacksCommit =
+        log.getTermStarts().excludesEntry(response.committed(), response.termStarts());
+    boolean hasCommit =
+        !lacksCommit && log.getTermStarts().coversIndex(response.committed().index());
+    boolean contradicts = response.recoveryState() != RecoveryState.LOSS_ACCEPTED && lacksCommit;
     contradictingVoters.set(voter, contradicts);
+    // A log lists no terms between a snapshot and the next append.
+    boolean isInLastTerm = !lacksCommit && response.committed().term() == log.getLast().term();
+    containedVoters.set(voter, response.granted() && (hasCommit || isInLastTerm));
     boolean isPreVote = response.request().kind() == VoteKind.PRE_VOTE;
     Campaign campaign = isPreVote ? preVote : vote;
     if (!response.granted() || campaign == null || !campaign.request().equals(response.request())) {
       return;
     }
-    if (response.recoveryState() == RecoveryState.VERIFIED
-        && (contradicts || !log.getTermStarts().coversIndex(response.committed().index()))) {
+    if (response.recoveryState() == RecoveryState.VERIFIED && !hasCommit) {
       campaign.unconfirmedVoters().set(voter);
     }
     // Such a voter can follow this log only from an empty disk. At most two miss a forced recovery.
@@ -339,7 +348,7 @@ final class Election {
       RecoveryState recoveryState = reportedRecoveryStates.get(index);
       String state = recoveryState == null ? "has not answered" : recoveryState.description;
       if (contradictingVoters.get(index)) {
-        state = "has committed another history";
+        state = HistoryNotes.OTHER_HISTORY;
       }
       boolean reachable = index == replica.index || replica.host.isConnected(index);
       description.add(replica.replicaIds.get(index) + " " + (reachable ? state : "is unreachable"));
@@ -348,6 +357,12 @@ final class Election {
         missedRecovery || !contradictingVoters.isEmpty()
             ? "; a replica with commits that the newest log lacks counts as an empty disk"
             : "";
-    return description + historyRule + replica.describeRequiredLog();
+    String containedReplicas =
+        HistoryNotes.formatContainedReplicas(
+            containedVoters.stream()
+                .filter(replica.host::isConnected)
+                .mapToObj(replica.replicaIds::get)
+                .toList());
+    return description + containedReplicas + historyRule + replica.describeRequiredLog();
   }
 }

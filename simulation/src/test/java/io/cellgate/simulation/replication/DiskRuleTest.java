@@ -33,7 +33,7 @@ final class DiskRuleTest {
         .isEqualTo(
             "no primary: a quorum is 3 verified replicas, or all 5 with at most 2 empty disks; a-0 is"
                 + " unreachable, a-1 is unreachable, b-0 has restarted and is unverified, b-1 is"
-                + " verified, c-0 is verified");
+                + " verified, c-0 is verified; this log has the commits of b-0, c-0");
     shard.getReplica(1).start();
     shard.waitUntilHealthy();
   }
