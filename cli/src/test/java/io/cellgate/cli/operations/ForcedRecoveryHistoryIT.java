@@ -29,7 +29,8 @@ class ForcedRecoveryHistoryIT {
     try (TestCluster cluster = TestCluster.start(1)) {
       List<ReplicaSpec> replicas = cluster.getConfig().getReplicas(0);
       List<String> ids = replicas.stream().map(ReplicaSpec::nodeId).toList();
-      List<String> names = replicas.stream().map(spec -> spec.id() + " on " + spec.nodeId()).toList();
+      List<String> names =
+          replicas.stream().map(spec -> spec.id() + " on " + spec.nodeId()).toList();
       String restoredId = ids.getFirst();
       List<String> otherIds = ids.subList(1, 5);
       executeAndStop(cluster, replicas, "CREATE TABLE t (name VARCHAR(9) PRIMARY KEY)");
@@ -52,7 +53,8 @@ class ForcedRecoveryHistoryIT {
       assertThat(forceRecovery(cluster).requireFailure())
           .contains(
               "nothing was changed, because the logs belong to different histories",
-              "of %s, lacks commits of %s.".formatted(names.getFirst(), String.join(", ", names.subList(1, 5))));
+              "of %s, lacks commits of %s."
+                  .formatted(names.getFirst(), String.join(", ", names.subList(1, 5))));
       assertThat(cluster.getStatus().getReplicas(0))
           .noneMatch(replica -> replica.state().replication().emptyDisk())
           .noneMatch(replica -> replica.problem().contains("accepts data loss"));

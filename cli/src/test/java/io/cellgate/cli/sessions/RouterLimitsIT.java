@@ -173,12 +173,25 @@ class RouterLimitsIT {
 
   @Test
   void accountAtDescriptorLimitLeavesConnectionsForAnother() throws SQLException {
-    execute(connection, "CREATE USER reader IDENTIFIED BY 'secret'", "GRANT SELECT ON *.* TO reader");
-    connectUntilRefused();
+    execute(
+        connection, "CREATE USER reader IDENTIFIED BY 'secret'", "GRANT SELECT ON *.* TO reader");
     String url = cluster.getJdbcUrl(TestCluster.Driver.MYSQL, "a", database);
-    try (Connection reader = DriverManager.getConnection(url, "reader", "secret")) {
-      assertThat(queryRows(reader, "SELECT 1")).containsExactly("1");
-    }
+    // A new router's capacity shrinks until it has counted its connections to the nodes.
+    waitUntil(
+        "another account logs in after root is refused",
+        () -> {
+          connectUntilRefused();
+          try (Connection _ = DriverManager.getConnection(url, "reader", "secret")) {
+            return true;
+          } catch (SQLException e) {
+            assertThat(e.getErrorCode()).isEqualTo(1040);
+            for (AutoCloseable client : clients) {
+              client.close();
+            }
+            clients.clear();
+            return false;
+          }
+        });
   }
 
   /** These connections log in, because a socket that does not is closed for a new one after 1 s. */
