@@ -306,8 +306,11 @@ final class StatementDispatcher {
   }
 
   private void executeDdl(DdlStatement statement, @Nullable String database) {
+    DdlExecutor executor =
+        new DdlExecutor(state.loop.cluster, state.loop.loop, state.server.catalogs);
     Consumer<Long> respond =
         position -> {
+          state.getWarnings().copyFrom(executor.getNotes());
           state.raisePosition(position);
           if (statement instanceof DdlStatement.DropDatabase drop
               && drop.name().equals(state.getDatabase())) {
@@ -319,13 +322,12 @@ final class StatementDispatcher {
     // A dump file turns the key checks off, and can have the larger tables of an earlier release.
     boolean checksTableSizes = !state.getSettings().hasKeyChecksOff();
     runningDdl =
-        new DdlExecutor(state.loop.cluster, state.loop.loop, state.server.catalogs)
-            .execute(
-                statement,
-                database,
-                state.getUser(),
-                checksTableSizes,
-                responder.continueWith(respond));
+        executor.execute(
+            statement,
+            database,
+            state.getUser(),
+            checksTableSizes,
+            responder.continueWith(respond));
   }
 
   /** A dump file locks each table only to load it faster. Other callers need real exclusion. */

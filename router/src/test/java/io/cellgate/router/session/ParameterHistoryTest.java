@@ -16,6 +16,11 @@ class ParameterHistoryTest extends SessionFixture {
   @CsvSource({
     "ALTER TABLE vouchers ADD note INT, SPRING",
     "CREATE INDEX by_code ON vouchers (code), SPRING",
+    "ALTER TABLE vouchers MODIFY code VARCHAR(20), SPRING",
+    "ALTER TABLE vouchers RENAME COLUMN code TO code, SPRING",
+    "ALTER TABLE vouchers ENGINE = InnoDB, SPRING",
+    "ALTER TABLE vouchers ENABLE KEYS, SPRING",
+    "ALTER TABLE vouchers RENAME TO vouchers, SPRING STAFF",
     "ALTER TABLE stock ADD note INT, SPRING STAFF"
   })
   void earlierTypeLastsUntilItsTableChanges(String change, String expectedCodes)

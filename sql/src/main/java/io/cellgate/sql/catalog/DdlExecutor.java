@@ -7,6 +7,7 @@ import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.core.shard.Transaction;
+import io.cellgate.sql.Warnings;
 import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.schema.IndexDefinition;
 import java.time.LocalDateTime;
@@ -43,6 +44,7 @@ public final class DdlExecutor {
   private final Cluster cluster;
   private final EventLoop loop;
   private final CatalogCache cache;
+  private Warnings notes = new Warnings();
 
   /** What an edit returned, and the position of a cut that includes the edit. */
   private record Commit<T>(T result, long position) {}
@@ -51,6 +53,11 @@ public final class DdlExecutor {
     this.cluster = cluster;
     this.loop = loop;
     this.cache = cache;
+  }
+
+  /** Returns the notes of the last attempt of the last statement, such as for a rounded default. */
+  public Warnings getNotes() {
+    return notes;
   }
 
   /** Runs {@code statement}, updates the cache, and returns the position for the caller's token. */
@@ -94,7 +101,11 @@ public final class DdlExecutor {
             changeCatalog(
                 operation,
                 RETRYABLE_ERRORS,
-                editor -> createEditor.apply(editor).applyStatement(statement),
+                editor -> {
+                  notes = new Warnings().setStrict(true);
+                  return notes.callCollecting(
+                      () -> createEditor.apply(editor).applyStatement(statement));
+                },
                 Callback.of(onCommit, onFailure));
     applyStatement.accept(error -> {
       if (error.hasCode(ClusterError.SCHEMA_CHANGED)) {

@@ -147,6 +147,9 @@ final class StatementEditor {
     }
     CatalogTable table = getTable(alter.table());
     TableBuilder builder = applyClauses(alter, table);
+    if (alter.alterations().stream().anyMatch(StatementEditor::invalidatesStatements)) {
+      builder.requireNewVersion();
+    }
     CatalogTable altered = builder.build(editor.getGeneration());
     boolean isStaged = hasOtherClauses(alter) && !altered.findIndexesAddedTo(table).isEmpty();
     editor.putTable(
@@ -175,6 +178,14 @@ final class StatementEditor {
     StagedIndexes.adoptIndexes(builder, table, build);
     editor.putTable(builder);
     return build;
+  }
+
+  /** Returns whether MySQL prepares statements again even if {@code clause} changes nothing. */
+  private static boolean invalidatesStatements(DdlStatement.Alteration clause) {
+    return clause instanceof DdlStatement.ChangeColumn
+        || clause instanceof DdlStatement.RenameColumn
+        || clause instanceof DdlStatement.SetColumnDefault
+        || clause instanceof DdlStatement.SetOptions;
   }
 
   private static List<String> listDroppedKeys(DdlStatement.AlterTable alter) {

@@ -41,6 +41,7 @@ final class TableBuilder {
   private int nextIndexId = IndexDefinition.PRIMARY_ID + 1;
   private long autoIncrementStart = 1;
   private boolean resetsAutoIncrement;
+  private boolean needsNewVersion;
   private boolean hasDroppedKey;
   private boolean checksSizes = true;
 
@@ -261,6 +262,10 @@ final class TableBuilder {
     indexes.removeIf(selector);
   }
 
+  void requireNewVersion() {
+    needsNewVersion = true;
+  }
+
   void setChecksSizes(boolean checksSizes) {
     this.checksSizes = checksSizes;
   }
@@ -278,7 +283,10 @@ final class TableBuilder {
           createDefinition(indexes.stream().filter(index -> !isUnfinished(index)).toList()));
     }
     boolean unchanged =
-        original != null && original.definition().equals(definition) && !resetsAutoIncrement;
+        original != null
+            && original.definition().equals(definition)
+            && !resetsAutoIncrement
+            && !needsNewVersion;
     return unchanged
         ? requireNonNull(original)
         : new CatalogTable(definition, version, nextIndexId, autoIncrementStart);
