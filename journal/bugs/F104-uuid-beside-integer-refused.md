@@ -17,5 +17,5 @@ Of 1,500 lookups with such text, 1,491 equal MySQL, and 631 did in b7c6b2fb. Bot
 
 **Wrong guess.** Undoing the refusal seemed enough for the `OR` form. The reproduction had no id that equalled a UUID's leading digits, and no index on `uuid`.
 
-**Cost.** The lookups follow MySQL's usual plan. Ranges, `<=>`, the `ON` of a `LEFT JOIN` (W9) and `BETWEEN` with a decimal bound (W8) again have the results of b7c6b2fb.
+**Cost.** The lookups follow MySQL's usual plan. Ranges, `<=>` and the `ON` of a `LEFT JOIN` are refused since F126. `BETWEEN` with a decimal bound (W8) again has the result of b7c6b2fb.
 Arithmetic on the largest `DECIMAL` can be error 1690, or have other fractional digits than in MySQL. Programs have the new operator `INTEGER_KEY`, in protocol 5.

@@ -1,9 +1,16 @@
 # F139: Three small differences from MySQL
 
-Verdict: open. Test: `OpenDifferenceIT.overlappingDelimiterAgrees`
+Verdict: fixed. Test: `ValuesIT.cellgateGivesTheExpectedValues`
 
-Known issue: `SUBSTRING_INDEX('a:::b', '::', -1)` gives `b` where MySQL gives `:b`; avoid delimiters that overlap. A prepared statement that once got a number for a string column still compares numbers after an `ALTER TABLE` that changes nothing; prepare it again. A rounded `DECIMAL` default raises no note 1265.
+Leads of model testers, which a model confirmed against MySQL 8.4. `ParameterHistoryTest` covers the second.
 
-Leads of model testers, which a model confirmed against MySQL 8.4. MySQL searches multibyte text forward; [malformed-integers.patch](../alternatives/malformed-integers.patch) does that too.
+| Difference | Cause | Fix |
+|---|---|---|
+| `SUBSTRING_INDEX('a:::b', '::', -1)` gave `b`, and MySQL `:b` | MySQL searches multibyte text only forward | `StringSearch` does too |
+| A prepared statement that once got a number for a string column still compared numbers after an `ALTER TABLE` that changes nothing | The table kept its version, which the fix of F87 compares | The clauses after which MySQL prepares again always create a version |
+| A rounded `DECIMAL` default raised no note 1265 | Nothing collected the notes of DDL | `DdlExecutor` collects those of its last attempt |
 
-No fix was tried for the other two.
+On real processes, 14 DDL statements have MySQL's notes, and 8 forms of `ALTER TABLE` its effect on a prepared statement.
+
+**Cost.** Such an `ALTER TABLE` is now a transaction over all shards, and open transactions on the table can get 1412 or 1213. A dump has two for each table, `DISABLE KEYS` and `ENABLE KEYS`. Not measured.
+`SharedCatalogTest` used `DISABLE KEYS` as a statement without effect, and now uses `ALGORITHM = INPLACE`, which has none in MySQL either.

@@ -40,6 +40,7 @@ These remain, each with a case in `OpenDifferenceIT`. Some come from about 16,00
 | Quotients beside a `DISTINCT` aggregate in an inner join | MySQL can round each | It depends on the join order, and cellgate's sum is the more exact |
 | A parameter beside `YEAR()` in a choice (50706, 70503); `NULLIF` of a whole `DECIMAL` and a `BIGINT` column (80304) | The type | The numbers are equal |
 | `CAST(IF(c, time_column, ?) AS SIGNED)` with text that is no time; `n BETWEEN ? AND 2.7` with `2.5x`; `CAST(IF(c, n / 3, 'text') AS DOUBLE)` | MySQL reads the time as a number, the fraction of the parameter, and all digits of the quotient | Found beside [F104](F104-uuid-beside-integer-refused.md) and [F112](F112-cast-of-case-reads-text.md); no fix was tried |
+| A write that matches no row, with malformed text as a bound of `BETWEEN`, in `IN` or in arithmetic | Only one of the two gives 1292 | Nothing is stored. Found beside [F126](F126-malformed-integer-with-competing-index.md) |
 | `ABS(?) & ?` | The description of the second parameter | See below |
 | Empty text beside a `DECIMAL`; malformed text in `&` or `CAST`; -2^63 as a `DOUBLE` position | A warning | The values are equal |
 | `' 2'` assigned to an `ENUM`; invalid JSON through `IFNULL` | Error 1265, not success; 3140, not 3141 | Nothing is stored |

@@ -2,7 +2,7 @@
 
 Verdict: open. Test: `OpenDifferenceIT.castOfTimeParameterAgrees`
 
-Known issue: `CAST(? AS TIME)`, `TIME(?)`, `HOUR(?)` and `SECOND(?)` read a string such as `10:11:12` as a time, where MySQL reads a date and gives 0; `JSON_VALID(?)` gives 0 and `ON DUPLICATE KEY UPDATE id = id` succeeds, where MySQL fails. Whether a `TIME` column equals a string variable in another format, such as `10:00`, depends on the plan, not always as in MySQL; so does whether an integer parameter such as `2.5x` is rounded. Do not rely on MySQL's results in these forms, and `CAST` such a variable.
+Known issue: `CAST(? AS TIME)`, `TIME(?)`, `HOUR(?)` and `SECOND(?)` read a string such as `10:11:12` as a time, where MySQL reads a date and gives 0; `JSON_VALID(?)` gives 0 and `ON DUPLICATE KEY UPDATE id = id` succeeds, where MySQL fails. Whether a `TIME` column equals a string variable in another format, such as `10:00`, depends on the plan, not always as in MySQL; so does whether `n = ? + 0` with the string `2.5` finds 3. Do not rely on MySQL's results in these forms, and `CAST` such a variable.
 
 Found by a model that read the exclusions of the differential test. Nothing showed that cellgate's results were the right ones.
 
@@ -38,5 +38,6 @@ Copying that would make working programs store wrong times, and a refusal would 
 | `CAST(? AS TIME)`, `HOUR(?)`, `SECOND(?)`, `JSON_VALID(?)` | MySQL does contradict itself: with the same parameter inside `CONCAT(?)`, it gives cellgate's result. `mysql-defects.txt` has these pairs, and the expected failures stay |
 | `id = id` | No pair: `id = id + 0` fails too. MySQL succeeds if an earlier statement inserted the row |
 | `NOT t <> @v`, `t = @v OR @v IS NULL` | Open, each with an expected failure. A fix broke more statements than it repaired ([F105](F105-time-variable-under-or.md)) |
-| `id >= ?`, `id <> ?`, `id <=> ?`, or `id = ?` in the `ON` of a `LEFT JOIN`, with `2.5x` | Open, with an expected failure. MySQL reads 3 with an index and 2 without, and cellgate 2 ([F104](F104-uuid-beside-integer-refused.md)) |
+| `id >= ?`, `id <> ?`, `id <=> ?`, or `id = ?` in the `ON` of a `LEFT JOIN`, with `2.5x` | Refused. MySQL reads 3 with an index and 2 without ([F126](F126-malformed-integer-with-competing-index.md)) |
+| `n = ? + 0` with the string `2.5` | Open, with an expected failure. MySQL finds 3 in an index that is not unique, and otherwise no row, as cellgate does |
 | `t = @v AND id > 0`, `t = @v OR t = @v` | Open, each with an expected failure. MySQL's rows follow its choice of an index, as `IGNORE INDEX` shows, so only its optimizer could reproduce them all. A refusal would fail the statements of [F73](F73-indexed-time-beside-variable.md) |

@@ -6,8 +6,6 @@ import io.cellgate.cli.harness.MySqlServer;
 import io.cellgate.cli.harness.ProtocolClient;
 import io.cellgate.cli.harness.TestCluster;
 import java.util.List;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -313,10 +311,13 @@ class OpenDifferenceIT {
 
   @Test
   @ExpectedToFail(
-      value = "W9: row 1 is found, where MySQL's range starts at the rounded parameter",
+      value = "W9: the result is empty, where MySQL's index lookup rounds 2.5 and finds id 3",
       withExceptions = AssertionFailedError.class)
-  void rangeFromMalformedIntegerParameterAgrees() {
-    checkAgreement("SELECT id FROM shifts FORCE INDEX (PRIMARY) WHERE id >= ? with STRING:1.5x");
+  void lookupOfFractionalSumAgrees() {
+    for (ProtocolClient client : List.of(mysql, cellgate)) {
+      client.query("INSERT INTO t (k, id) VALUES (2, 2), (3, 3), (4, 4)");
+    }
+    checkAgreement("SELECT k FROM t WHERE id = ? + 0 with STRING:2.5");
   }
 
   @Test
@@ -362,19 +363,11 @@ class OpenDifferenceIT {
 
   @Test
   @ExpectedToFail(
-      value = "F126: the rounded parameter finds a row, where MySQL uses another index",
+      value = "W8: no row matches, where MySQL also converts the upper bound and gives error 1292",
       withExceptions = AssertionFailedError.class)
-  void malformedParameterBesideCompetingIndexAgrees() throws Exception {
-    String rows =
-        IntStream.range(0, 600)
-            .mapToObj(id -> "(%d, %d, 0)".formatted(id, id))
-            .collect(Collectors.joining(", "));
-    for (ProtocolClient client : List.of(mysql, cellgate)) {
-      client.requireSuccess(
-          "CREATE TABLE posts (id INT PRIMARY KEY, author BIGINT, score INT, KEY (author))");
-      client.requireSuccess("INSERT INTO posts VALUES " + rows);
-    }
-    checkAgreement("SELECT id FROM posts WHERE author = ? AND id IN (2, 3, 4) with STRING:1.9.3");
+  void unreachedMalformedUpperBoundFails() {
+    checkAgreement(
+        "DELETE FROM readings WHERE price BETWEEN ? AND ? with STRING:9; STRING:550e8400-e29b");
   }
 
   @Test

@@ -114,6 +114,35 @@ class ValuesIT {
     }
   }
 
+  /** MySQL reads 1.9.3 as 1 or 2, depending on its choice of index, and 1.2.3 always as 1. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id FROM posts WHERE author = ? AND id IN (1, 2, 3)",
+        "id FROM posts WHERE author = ? AND id < 100",
+        "id FROM posts WHERE tenant = 0 AND (code = ? OR author = 9)",
+        "id FROM posts WHERE code = ?",
+        "id FROM posts WHERE id = ? OR id > 9",
+        "id FROM posts WHERE NOT id <> ?",
+        "id FROM posts WHERE id <=> ?",
+        "id FROM posts WHERE id >= ? ORDER BY id LIMIT 1",
+        "MAX(id) FROM posts WHERE id = ?",
+        "b.id FROM posts a LEFT JOIN posts b ON b.id = a.id AND b.author = ? WHERE a.id = 1"
+      })
+  void malformedIntegerIsRefusedIfRowsDependOnIndexChoice(String query) throws Exception {
+    try (ProtocolClient client = connectToNewDatabase()) {
+      client.requireSuccess(
+          "CREATE TABLE posts (id INT PRIMARY KEY, author BIGINT, tenant INT, code BIGINT UNSIGNED,"
+              + " KEY (author), KEY (tenant, code))");
+      client.requireSuccess("INSERT INTO posts VALUES (1, 1, 0, 1), (2, 2, 0, 2)");
+      String statement = "SELECT " + query + " with STRING:";
+
+      assertThat(runStatement(client, statement + "1.9.3")).isEqualTo("error 1235");
+      assertThat(runStatement(client, statement + "1.2.3")).isEqualTo("1 warning 1292");
+      assertThat(runStatement(client, statement + "1")).isEqualTo("1");
+    }
+  }
+
   private static ProtocolClient connectToNewDatabase() throws Exception {
     TestCluster cluster = TestCluster.getShared();
     ProtocolClient client = new ProtocolClient(cluster.getPort("a"), cluster.getPassword());

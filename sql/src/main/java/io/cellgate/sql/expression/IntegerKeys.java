@@ -1,10 +1,11 @@
 package io.cellgate.sql.expression;
 
+import io.cellgate.sql.SqlError;
+import io.cellgate.sql.type.Assignment;
 import io.cellgate.sql.type.Numbers;
-import io.cellgate.sql.type.SqlType;
 import io.cellgate.sql.type.TypeFamily;
-import io.cellgate.sql.type.Values;
 import java.math.BigDecimal;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,16 @@ import org.jspecify.annotations.Nullable;
  * prefix in an index. These are 2 and 3 for {@code 2.5x}, and 3 and 300 for {@code 3e2f}.
  */
 public final class IntegerKeys {
+  /** The result if the two numbers differ. Programs contain the ordinal. */
+  public enum OnMismatch {
+    /** MySQL returns the rows of the lookup. */
+    ROUND,
+    /** MySQL also compares those rows with the leading digits, so none matches. */
+    RETURN_NULL,
+    /** MySQL's rows depend on the index that it chooses. */
+    REFUSE
+  }
+
   private IntegerKeys() {}
 
   /** Returns whether {@code operand} is an integer parameter whose value is malformed text. */
@@ -20,25 +31,29 @@ public final class IntegerKeys {
         && Coercions.isMalformedParameter(operand);
   }
 
-  /**
-   * Returns the key for the malformed {@code parameter}. If {@code isRechecked}, the rows found are
-   * also compared with the leading digits, so the key is NULL unless it equals them.
-   */
-  public static Call convertParameter(BoundExpression parameter, boolean isRechecked) {
+  /** Returns the key for the malformed {@code parameter}. */
+  public static Call convertParameter(BoundExpression parameter, OnMismatch onMismatch) {
     return Call.of(
         Operator.INTEGER_KEY,
         parameter.type(),
         parameter.getOperands().getFirst(),
-        new Constant(Values.fromBoolean(isRechecked), SqlType.TRUTH_VALUE));
+        Constant.of((long) onMismatch.ordinal()));
   }
 
   static @Nullable Object computeKey(Call call, Object[] values) {
     Object leadingDigits = Conversions.convert(call, values);
     BigDecimal rounded = Numbers.roundToInteger(values[0]);
-    if (!Numbers.isInRange(call.type(), rounded)) {
-      return null;
+    Object key = Numbers.isInRange(call.type(), rounded) ? Numbers.toIntegerValue(rounded) : null;
+    if (Objects.equals(key, leadingDigits)) {
+      return key;
     }
-    Object key = Numbers.toIntegerValue(rounded);
-    return Values.isTrue(values[1]) && !key.equals(leadingDigits) ? null : key;
+    return switch (OnMismatch.values()[((Long) values[1]).intValue()]) {
+      case ROUND -> key;
+      case RETURN_NULL -> null;
+      case REFUSE ->
+          throw SqlError.unsupported(
+              "the malformed parameter %s for an indexed integer column in this condition; send a number"
+                  .formatted(Assignment.quote(values[0])));
+    };
   }
 }

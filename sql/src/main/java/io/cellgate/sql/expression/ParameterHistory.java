@@ -21,7 +21,10 @@ public final class ParameterHistory {
 
   private @Nullable Replacement replacement;
 
-  /** {@code derived} and {@code guards} are those of the statement in the current catalog. */
+  /**
+   * {@code derived} and {@code guards} are those of the statement in the current catalog. One
+   * execution can bind its {@code parameters} several times, so this may modify them.
+   */
   public ParameterSignature.Binding bindValues(
       ParameterSignature derived, List<TableGuard> guards, @Nullable Object[] parameters) {
     // MySQL also starts anew whenever it prepares the statement again.
@@ -37,6 +40,7 @@ public final class ParameterHistory {
     ParameterSignature.Binding binding = current.bindValues(parameters);
     if (!binding.usesDerivedTypes()) {
       replacement = new Replacement(derived, guards, derived.withTypesOf(binding));
+      ParameterSignature.storeSaturatedValues(binding, parameters);
     }
     return binding;
   }

@@ -120,8 +120,12 @@ public final class ParameterSignature {
         usesDerivedTypes &= acceptsYear(value);
       } else if (value != null && (mode != Mode.ACTUAL || isParsedBeforeAssignment(type, value))) {
         value = isText(value) ? parseText(type, value) : value;
-        if (isText(value) && type.getFamily().isExactNumber() && mode != Mode.INHERITED) {
-          value = saturateOverflowingText(value);
+        // MySQL reads no further text after a value that does not fit.
+        if (usesDerivedTypes
+            && isText(value)
+            && type.getFamily().isExactNumber()
+            && mode != Mode.INHERITED) {
+          value = saturateOverflowingText(type, value);
         }
         if (value instanceof Number && type.getFamily().isTemporal() && mode != Mode.INHERITED) {
           Object number = requireNonNull(toValue(value));
@@ -347,7 +351,7 @@ public final class ParameterSignature {
   private static @Nullable Object convertValue(BoundExpression expression, @Nullable Object value) {
     SqlType type = expression.type();
     if (value == null || expression instanceof Call) {
-      return value;
+      return value != null && type.getFamily() == TypeFamily.DECIMAL ? limitPrefix(value) : value;
     }
     return switch (type.getFamily()) {
       case NULL, INTEGER -> value;
@@ -406,8 +410,40 @@ public final class ParameterSignature {
     return Double.isFinite(number.doubleValue()) ? (Object) number.doubleValue() : value;
   }
 
-  /** After an overflow, MySQL ignores the rest of {@code text}, as in the UUID 550e8400-e29b-... */
-  private static Object saturateOverflowingText(Object text) {
+  /**
+   * Replaces the overflowing text in {@code parameters} by the number that it is in {@code
+   * binding}. Otherwise the DECIMAL type that this number leaves would make a second binding reject
+   * the text.
+   */
+  static void storeSaturatedValues(Binding binding, @Nullable Object[] parameters) {
+    for (int index = 0; index < parameters.length; index++) {
+      if (binding.values()[index] instanceof BigDecimal number
+          && number.abs().compareTo(MAX_DECIMAL) == 0) {
+        parameters[index] = number;
+      }
+    }
+  }
+
+  /**
+   * After an overflow, as in the UUID 550e8400-e29b-..., MySQL ignores the rest of {@code text} if
+   * {@code type} is an integer. For a DECIMAL, the text stays malformed, and its use raises 1292.
+   */
+  private static Object saturateOverflowingText(SqlType type, Object text) {
+    return type.getFamily() == TypeFamily.INTEGER || Numbers.isNumber(TextFormat.toText(text))
+        ? saturatePrefix(text)
+        : text;
+  }
+
+  /** Returns malformed {@code text} with a numeric prefix that a DECIMAL can hold. */
+  private static Object limitPrefix(Object text) {
+    BigDecimal prefix = Numbers.toDecimal(text);
+    if (prefix.scale() - prefix.precision() >= MAX_PARSED_INTEGER_DIGITS) {
+      return "0...";
+    }
+    return saturatePrefix(text) instanceof BigDecimal saturated ? saturated + "..." : text;
+  }
+
+  private static Object saturatePrefix(Object text) {
     BigDecimal prefix = Numbers.toDecimal(text);
     return prefix.signum() != 0 && prefix.precision() - prefix.scale() > MAX_PARSED_INTEGER_DIGITS
         ? MAX_DECIMAL.multiply(BigDecimal.valueOf(prefix.signum()))

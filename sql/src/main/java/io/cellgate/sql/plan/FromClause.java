@@ -81,15 +81,19 @@ final class FromClause {
     filters.addAll(Expressions.flattenOperands(condition, Operator.AND));
   }
 
-  /** Applies {@link TimeLookups} and {@link IntegerLookups}, as only a SELECT does. */
-  void convertLookups() {
+  /**
+   * Applies {@link TimeLookups} and {@link IntegerLookups}, as only a SELECT does. If it {@code
+   * hasMinOrMax}, MySQL can take the result from an index and check no condition.
+   */
+  void convertLookups(boolean hasMinOrMax) {
     for (int index = 0; index < tables.size(); index++) {
       BoundTable table = tables.get(index);
       timeLookups.convertConjuncts(filters, table, false);
       if (table.outer()) {
         timeLookups.convertConjuncts(joinConditions.get(index), table, true);
+        IntegerLookups.convertConjuncts(joinConditions.get(index), table, false);
       } else {
-        IntegerLookups.convertConjuncts(filters, table);
+        IntegerLookups.convertConjuncts(filters, table, !hasMinOrMax);
       }
     }
   }

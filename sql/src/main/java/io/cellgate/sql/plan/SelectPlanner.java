@@ -1,6 +1,7 @@
 package io.cellgate.sql.plan;
 
 import io.cellgate.sql.SqlError;
+import io.cellgate.sql.ast.Expression.AggregateFunction;
 import io.cellgate.sql.ast.Select;
 import io.cellgate.sql.expression.Aggregate;
 import io.cellgate.sql.expression.Binder;
@@ -72,7 +73,10 @@ final class SelectPlanner {
   }
 
   Plan createPlan() {
-    from.convertLookups();
+    from.convertLookups(
+        selectList.getAggregates().stream()
+            .map(Aggregate::function)
+            .anyMatch(Set.of(AggregateFunction.MIN, AggregateFunction.MAX)::contains));
     Operation.Query query = createQuery();
     Plan.Access access =
         query.inlineRows() != null
