@@ -3,7 +3,7 @@
 Model testers found these in 8202c94 and in its fixes. N is a bug with a reproduction on 8202c94. L, W, S, C, B and T come from older notes: lost data, wrong answers, security, crashes,
 broken promises and suspect tests. F is a later find of a tester, and X one that was made while fixing another.
 
-Of 310 files, 235 are fixed, 37 are open, 4 were not reproduced, and 34 break no promise.
+Of 316 files, 248 are fixed, 27 are open, 4 were not reproduced, and 37 break no promise.
 
 | Id | Bug | Verdict | Tests |
 |---|---|---|---|
@@ -244,20 +244,22 @@ Of 310 files, 235 are fixed, 37 are open, 4 were not reproduced, and 34 break no
 | [F123](F123-status-counts-stalled-primary.md) | The summary of `cluster status` misses a shard that full disks stop | fixed | `StatusAssemblerTest` |
 | [F124](F124-verified-replicas-block-forced-recovery.md) | Verified replicas that missed a forced recovery block the election, and `force-recovery` too | fixed | `AbandonedHistoryTest` |
 | [F125](F125-position-jump-makes-restarted-node-unverified.md) | A jump of positions while a node is down makes it restart unverified | open | `PositionJumpDuringRestartTest` |
-| [F126](F126-malformed-integer-with-competing-index.md) | Malformed text for an integer finds other rows than in MySQL when indexes compete | open | `OpenDifferenceIT` |
-| [F127](F127-slow-site-holds-reply-reservations.md) | Large replies from a slow site delay a router's local reads | open | `RequestBuffersTest` |
-| [F128](F128-large-sorts-get-9001.md) | Concurrent sorts of large rows get 9001 on a healthy cluster | open |  |
-| [F129](F129-writes-after-failed-snapshot.md) | Writes commit after a failed START TRANSACTION WITH CONSISTENT SNAPSHOT | open | `QueuedStatementsTest` |
-| [F130](F130-failed-insert-releases-locked-ids.md) | A failed INSERT releases ids that it still locks | open |  |
-| [F131](F131-router-start-with-ddl-in-doubt.md) | A router that starts while DDL is in doubt serves no shard | open |  |
-| [F132](F132-one-row-join-rounds-quotients.md) | A grouped join of one row rounds quotients | open | `OpenDifferenceIT` |
-| [F133](F133-deadlock-with-waiting-holders.md) | A deadlock stays undetected if many shared holders also wait | open |  |
-| [F134](F134-typeorm-failed-savepoint.md) | After a caught 1213, nested TypeORM transactions commit alone | open |  |
-| [F135](F135-write-follows-rollback.md) | A write that is not awaited commits after the ROLLBACK | open | `QueuedStatementsTest` |
-| [F136](F136-account-takes-all-connections.md) | One account can take all connections of a router | open |  |
-| [F137](F137-failed-forced-recovery-empties-replicas.md) | force-recovery empties replicas and then reports only a timeout | open |  |
-| [F138](F138-cast-of-coalesced-date.md) | CAST of a coalesced DATE appends the digits of a time | open | `OpenDifferenceIT` |
-| [F139](F139-small-sql-differences.md) | Three small differences from MySQL | open | `OpenDifferenceIT` |
+| [F126](F126-malformed-integer-with-competing-index.md) | Malformed text for an integer finds other rows than in MySQL when indexes compete | fixed | `ValuesIT` |
+| [F127](F127-slow-site-holds-reply-reservations.md) | Large replies from a slow site delay a router's local reads | fixed | `RequestBuffersTest` |
+| [F128](F128-large-sorts-get-9001.md) | Concurrent sorts of large rows get 9001 on a healthy cluster | open | `LargeRowsTest` |
+| [F129](F129-writes-after-failed-snapshot.md) | Writes commit after a failed START TRANSACTION WITH CONSISTENT SNAPSHOT | fixed | `QueuedStatementsTest`, `RollbackErrorTest` |
+| [F130](F130-failed-insert-releases-locked-ids.md) | A failed INSERT releases ids that it still locks | fixed | `IdCounterTest` |
+| [F131](F131-router-start-with-ddl-in-doubt.md) | A router that starts while DDL is in doubt serves no shard | open | `DdlInDoubtScenarioTest` |
+| [F132](F132-one-row-join-rounds-quotients.md) | A grouped join of one row rounds quotients | fixed | `ValuesIT` |
+| [F133](F133-deadlock-with-waiting-holders.md) | A deadlock stays undetected if many shared holders also wait | fixed | `WaitingHoldersScenarioTest` |
+| [F134](F134-typeorm-failed-savepoint.md) | After a caught 1213, nested TypeORM transactions commit alone | fixed | `SavepointAfterRollbackTest`, `ConnectionMemoryTest` |
+| [F135](F135-write-follows-rollback.md) | A write that is not awaited commits after the ROLLBACK | fixed | `QueuedStatementsTest` |
+| [F136](F136-account-takes-all-connections.md) | One account can take all connections of a router | fixed | `AccountMemoryTest` |
+| [F137](F137-failed-forced-recovery-empties-replicas.md) | force-recovery empties replicas and then reports only a timeout | fixed | `ForcedRecoveryHistoryIT` |
+| [F138](F138-cast-of-coalesced-date.md) | CAST of a coalesced DATE appends the digits of a time | fixed | `ValuesIT` |
+| [F139](F139-small-sql-differences.md) | Three small differences from MySQL | fixed | `ValuesIT` |
+| [F145](F145-driver-failover-drops-read-mode.md) | A JDBC driver's failover drops `read_mode = 'strong'` | breaks no promise |  |
+| [F146](F146-retries-fail-on-a-hot-row.md) | A transaction that reads and then updates a frequently written row can fail in every retry | breaks no promise |  |
 | [X-commit](X-commit-damaged-index-is-omitted.md) | A dump or TRUNCATE during an index rebuild loses the index | fixed | `CatalogRepairTest` |
 | [X-commit](X-commit-duplicate-from-truncated-row.md) | An INSERT gets 1062 from a truncated row, and its transaction commits | fixed | `SchemaChangeScenarioTest` |
 | [X-export](X-export-old-checkpoint-is-unchecked.md) | A checkpoint of an earlier release resumes with a damaged MANIFEST | fixed | `RetainedSnapshotTest` |
@@ -270,6 +272,7 @@ Of 310 files, 235 are fixed, 37 are open, 4 were not reproduced, and 34 break no
 | [X-node](X-node-nested-merge-cursors.md) | A scan nests one cursor for each looked-up commit | fixed | `CommittedPreparesTest` |
 | [X-nodes](X-nodes-buffers-of-all-connections.md) | Arriving requests and queued replies end a node | fixed | `RequestBuffersTest`, `CallTest`, `HeldResultScenarioTest` |
 | [X-nodes](X-nodes-collation-keys.md) | Collation keys of large strings stall nodes and depose primaries | fixed | `ValueBudgetTest`, `CollatedMatcherTest`, `CollationTest`, `DistinctMergeTest` |
+| [X-nodes](X-nodes-late-keepalives.md) | A busy process sends its keepalives late | fixed | `NettyNetworkTest` |
 | [X-nodes](X-nodes-limits-per-replica.md) | Waiting reads and commit outcomes are in no budget of the node | fixed | `CatchUpMemoryScenarioTest` |
 | [X-nodes](X-nodes-overlays-stall-event-loop.md) | Slow scans that start after a large cross-shard commit stall nodes | fixed | `VersionStoreTest` |
 | [X-nodes](X-nodes-prepares-in-doubt.md) | PREPAREs in doubt fill the budget of healthy shards | open | `OverduePrepareScenarioTest` |
@@ -309,7 +312,10 @@ Of 310 files, 235 are fixed, 37 are open, 4 were not reproduced, and 34 break no
 | [X-session](X-session-savepoint-error-ends-lost-transaction.md) | After a failed SAVEPOINT, the rest of a lost transaction commits | fixed | `SavepointAfterRollbackTest` |
 | [X-session](X-session-savepoint-names-keep-accents.md) | ROLLBACK TO chooses another savepoint than MySQL | fixed | `SavepointNameTest` |
 | [X-session](X-session-show-warnings-looks-like-rollback.md) | SHOW WARNINGS reports a rollback after a committed write | fixed | `ConnectionMemoryTest` |
+| [X-sql](X-sql-date-choice-with-parameter-or-alias.md) | CAST of a choice of dates adds the digits of a time to a parameter or an alias | open | `OpenDifferenceIT` |
+| [X-sql](X-sql-fractional-datetime-lookup.md) | An indexed DATETIME equals a value with fractional seconds only in MySQL | breaks no promise | `MySqlDefectIT` |
 | [X-sql](X-sql-nullif-as-number-in-another-collation.md) | NULLIF of a date is its year as a number, in another collation of the connection | fixed | `ValuesIT` |
+| [X-sql](X-sql-quotients-depend-on-plan.md) | Grouped quotients are rounded in other plans than in MySQL | open | `OpenDifferenceIT` |
 | [X-sql](X-sql-test-fails-without-mysql.md) | `bin/mvn verify` fails without MySQL | fixed | `OpenDifferenceIT` |
 | [X-sql](X-sql-values-of-leads.md) | LOCATE, a TIME beside a variable, and skipped ids differ from MySQL | fixed | `ValuesIT` |
 | [X-sql](X-sql-values-of-seeds.md) | Eight forms from the differential test give other values or types than MySQL | fixed | `ValuesIT` |
@@ -333,7 +339,6 @@ Seen once, or by reading. None has been reproduced as a bug of its own. The lead
 **Could lose data or answer wrongly**
 - An open `READ ONLY` transaction returned restored rows with no error after a restore of all nodes, in one run. By reading, a long abandoned history could outrank a newer forced recovery.
   In one run each, abandoned nodes within 55 s of a forced recovery, or beside two survivors, lost nothing.
-- An indexed `DATETIME` compared with `'2026-03-01 00:00:00.5'` matched rows in MySQL and none here, in one run.
 
 **Could crash, hang or refuse**
 - [node-allocations.md](../node-allocations.md) and [router-allocations.md](../router-allocations.md) list what is charged to no budget.
