@@ -135,12 +135,13 @@ public final class LocalReplica {
   /**
    * Returns whether an operator lets this verified replica discard {@code commit} for a log that
    * ends at {@code last}. Its vote starts no recovery epoch, so that log must be in a later one.
+   * So must {@link #requiredLast}: an abandoned log that the operator did not see can have any epoch.
    */
   boolean canDiscardCommit(EntryId commit, EntryId last) {
     return isVerified()
         && host.nanoTime() < acceptanceDeadline
         && EntryId.LOG_ORDER.compare(last, requiredLast) >= 0
-        && RecoveryEpoch.fromTerm(last.term()) > RecoveryEpoch.fromTerm(commit.term());
+        && RecoveryEpoch.fromTerm(requiredLast.term()) > RecoveryEpoch.fromTerm(commit.term());
   }
 
   /** Returns a suffix for the status if the recovery waits for a newer log than this replica's. */

@@ -3,6 +3,7 @@ package io.cellgate.simulation.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.replication.EntryId;
+import io.cellgate.replication.RecoveryEpoch;
 import io.cellgate.simulation.replication.SimulatedReplica.Backup;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -114,6 +115,35 @@ final class AbandonedHistoryTest {
     assertThat(problem).contains("counts as an empty disk");
   }
 
+  @Test
+  void recoveredReplicasKeepTheirCommitsAgainstAHigherEpochOfAnEarlierRecovery() {
+    shard.getReplicas(2, 3).forEach(SimulatedReplica::powerOff);
+    shard.runFor(10_000);
+    shard.getReplica(4).powerOff();
+    forceRecoveryAfterStart(shard.getReplicas(4));
+    EntryId abandoned = commitEntry();
+    shard.replicas.forEach(SimulatedReplica::powerOff);
+    shard.getReplica(4).wipe();
+    shard.invariants.expireHistory();
+    shard.invariants.expireSnapshots();
+    forceRecoveryAfterStart(shard.getReplicas(2, 3, 4));
+    // Within the acceptance timeout, but late enough that the abandoned log raises no clock alarm.
+    shard.runFor(30_000);
+    EntryId entry = commitEntry();
+    assertThat(RecoveryEpoch.fromTerm(entry.term()))
+        .isLessThan(RecoveryEpoch.fromTerm(abandoned.term()));
+
+    shard.conflictExpected = true;
+    shard.corruptionExpected = true;
+    shard.getReplicas(0, 1).forEach(SimulatedReplica::start);
+    shard.runFor(10_000);
+
+    assertThat(shard.getReplicas(2, 3, 4))
+        .allMatch(replica -> replica.conflict == null && replica.rebuildCount == 0);
+    assertThat(commitEntry().index()).isGreaterThan(entry.index());
+    assertThat(shard.invariants.isCommitted(entry)).isTrue();
+  }
+
   /** Returns backups of a history that the shard has left by a restore of all replicas. */
   private List<Backup> abandonHistory(TermChange change) {
     List<Backup> earlier = createBackups();
@@ -136,7 +166,11 @@ final class AbandonedHistoryTest {
 
   private void forceRecovery() {
     shard.replicas.forEach(SimulatedReplica::powerOff);
-    shard.getReplicas(0, 1, 2).forEach(SimulatedReplica::start);
+    forceRecoveryAfterStart(shard.getReplicas(0, 1, 2));
+  }
+
+  private void forceRecoveryAfterStart(List<SimulatedReplica> stoppedReplicas) {
+    stoppedReplicas.forEach(SimulatedReplica::start);
     shard.runFor(3000);
     shard.acceptDataLoss();
     shard.waitUntilHealthy();
