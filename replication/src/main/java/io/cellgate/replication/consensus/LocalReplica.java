@@ -134,8 +134,8 @@ public final class LocalReplica {
 
   /**
    * Returns whether an operator lets this verified replica discard {@code commit} for a log that
-   * ends at {@code last}. Its vote starts no recovery epoch, so that log must be in a later one.
-   * So must {@link #requiredLast}: an abandoned log that the operator did not see can have any epoch.
+   * ends at {@code last}. Its vote starts no recovery epoch, so that log must be in a later one. So
+   * must {@link #requiredLast}: an abandoned log that the operator did not see can have any epoch.
    */
   boolean canDiscardCommit(EntryId commit, EntryId last) {
     return isVerified()
