@@ -33,6 +33,7 @@ import java.util.concurrent.atomic.LongAdder;
  *
  * <ol>
  *   <li>C is at most its closed position, and within its history;
+ *   <li>if it started unverified, C is not below its process's start, for rows and snapshots;
  *   <li>it holds a young enough freshness proof whose floor is at most C;
  *   <li>no key that the program reads has a PREPARE at or below C whose outcome it does not know;
  *   <li>if more pages follow, which are not checked again, nothing is in doubt at or below the
@@ -89,6 +90,7 @@ public final class ReadService {
   private final LongAdder readsServed;
   private final LongAdder readsWaited;
   private final LongAdder freshnessRefusals;
+  private final boolean startedVerified;
   private long servedCount;
   private long lastSequence;
 
@@ -101,6 +103,7 @@ public final class ReadService {
     this.readsServed = context.counters().getCounter("node_reads_served_total");
     this.readsWaited = context.counters().getCounter("node_reads_waited_total");
     this.freshnessRefusals = context.counters().getCounter("node_reads_refused_not_fresh_total");
+    this.startedVerified = context.log().isVerified();
   }
 
   public void submit(Call call, Request.AtCut request) {
@@ -173,6 +176,7 @@ public final class ReadService {
       refuseRead(read, "has not proved within 5 s that it is current");
       return;
     }
+    long startFloor = getStartFloor(read.request);
     long requiredPosition = findRequiredPosition(read);
     long awaitedPosition = getBlockingPosition(read.request.options());
     if (awaitedPosition > state.getClosedPosition()) {
@@ -181,14 +185,15 @@ public final class ReadService {
     } else if (requiredPosition == FreshnessProofs.NO_PROOF) {
       context.log().requestEntry();
       suspendRead(read, state.getClosedPosition() + 1);
-    } else if (position < requiredPosition) {
+    } else if (position < requiredPosition || position < startFloor) {
+      long minPosition = Math.max(requiredPosition, startFloor);
       long resolvedPosition = state.getResolvedPosition();
       long suggestion =
           Math.clamp(
-              requiredPosition + RETRY_HEADROOM_NANOS,
+              minPosition + RETRY_HEADROOM_NANOS,
               resolvedPosition - MAX_RETRY_AGE_NANOS,
               resolvedPosition);
-      read.call.reply(new Reply.TooOld(Math.max(requiredPosition, suggestion)));
+      read.call.reply(new Reply.TooOld(Math.max(minPosition, suggestion)));
     } else {
       try {
         executeRequest(read.call, read.request, requiredPosition);
@@ -251,6 +256,15 @@ public final class ReadService {
     long statementAgeNanos = removeDrift(read.request.options().statementAgeNanos());
     long proofFloor = state.getProofs().findFloor(now - maxAgeNanos - statementAgeNanos);
     return proofFloor == FreshnessProofs.NO_PROOF ? proofFloor : Math.max(proofFloor, historyFloor);
+  }
+
+  /**
+   * Returns the lowest cut that no earlier process can have served from another history. A replica
+   * that started unverified may have been restored with its whole shard, and lack writes of that cut.
+   */
+  private long getStartFloor(Request.AtCut request) {
+    boolean readsRows = request instanceof Request.Read || request instanceof Request.RetainSnapshot;
+    return readsRows && !startedVerified ? context.clock().getStartPosition() : 0;
   }
 
   private void executeRequest(Call call, Request.AtCut request, long floor) {

@@ -42,14 +42,19 @@ public final class SinglePrimary {
   public void recordElection(String nodeId, long term) {
     if (RecoveryEpoch.fromTerm(term) > RecoveryEpoch.fromTerm(getHighestTerm())) {
       // A forced recovery may discard committed entries.
-      entriesByIndex.clear();
-      closedPositionsByIndex.clear();
+      expireCommits();
     }
     String earlier = primariesByTerm.put(term, nodeId);
     if (earlier != null) {
       throw createViolation(
           "%s and %s were both elected in term %d".formatted(earlier, nodeId, term));
     }
+  }
+
+  /** Lets later entries replace those committed so far. */
+  public void expireCommits() {
+    entriesByIndex.clear();
+    closedPositionsByIndex.clear();
   }
 
   /** Returns the highest term that has had a primary, or 0. */

@@ -86,7 +86,7 @@ public final class SimulatedCluster {
     return durabilityCheck;
   }
 
-  SinglePrimary getPrimaryCheck(int shard) {
+  public SinglePrimary getPrimaryCheck(int shard) {
     return primaryChecks.get(shard);
   }
 
