@@ -260,10 +260,12 @@ public final class ReadService {
 
   /**
    * Returns the lowest cut that no earlier process can have served from another history. A replica
-   * that started unverified may have been restored with its whole shard, and lack writes of that cut.
+   * that started unverified may have been restored with its whole shard, and lack writes of that
+   * cut.
    */
   private long getStartFloor(Request.AtCut request) {
-    boolean readsRows = request instanceof Request.Read || request instanceof Request.RetainSnapshot;
+    boolean readsRows =
+        request instanceof Request.Read || request instanceof Request.RetainSnapshot;
     return readsRows && !startedVerified ? context.clock().getStartPosition() : 0;
   }
 
