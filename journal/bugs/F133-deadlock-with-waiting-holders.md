@@ -14,6 +14,3 @@ A node starts one every 200 ms, in order of request. It passes to the holders of
 On real processes with 100 holders, the first error was 1205 at the timeout of 15 s in 2 of 2 runs before the fix, and 1213 within 0.3 s in 2 of 2 with it.
 
 **Cost.** Up to five more probes a second for each node. A cycle waits 200 ms for each waiter that is ahead in that queue, so behind hundreds of them its members can still get 1205 first.
-
-**Lead, not followed.** Three groups of 700 transactions each waited for a row that the next group had locked for share, without a cycle. On a shared machine the shard lost its primary and all got 1213, in most runs, with and without the fix.
-With groups of 200 it did not. By reading, every refused step still lists all holders, and one probe takes 33 such steps.

@@ -173,6 +173,11 @@ public final class Replica {
         log.getStatus());
   }
 
+  /** Returns the wait-for edges to lock holders that probes have listed in this primary term. */
+  public long getListedEdgeCount() {
+    return primary == null ? 0 : primary.getListedEdgeCount();
+  }
+
   /** Injects lag: entries are applied only once they are {@code delayNanos} old. 0 removes it. */
   public void setApplyDelay(long delayNanos) {
     applyDelayNanos = delayNanos;

@@ -47,6 +47,7 @@ final class LockTable {
       new TreeMap<>(KeyRange.KEY_ORDER);
   private final Consumer<Runnable> scheduleStep;
   private long lastSequence;
+  private long listedEdgeCount;
 
   LockTable(Consumer<Runnable> scheduleStep) {
     this.scheduleStep = scheduleStep;
@@ -70,6 +71,7 @@ final class LockTable {
   /** Returns the wait-for edges of a queued request. No waiter passes the first of its queue. */
   List<LockOwner> findAwaitedOwners(LockRequest request, LockOwner owner) {
     List<LockOwner> holders = findConflictingHolders(request, owner);
+    listedEdgeCount += holders.size();
     NavigableSet<Waiter> queue = queues.get(request.key());
     return !holders.isEmpty() || queue == null || queue.first().owner().equals(owner)
         ? holders
@@ -236,6 +238,10 @@ final class LockTable {
       lock.range().subtract(range).forEach(part -> grant(new RangeLock(part, lock.mode()), owner));
     }
     grantWaiters(range);
+  }
+
+  long getListedEdgeCount() {
+    return listedEdgeCount;
   }
 
   int getCount() {

@@ -367,6 +367,10 @@ public final class PrimaryTerm {
         : transactions.get(new TransactionKey(owner.connection, owner.id));
   }
 
+  public long getListedEdgeCount() {
+    return locks.getListedEdgeCount();
+  }
+
   CommitParticipant getCommits() {
     return commits;
   }
