@@ -52,8 +52,9 @@ final class IdRange {
     this.knownFences = new long[shardCount];
   }
 
-  long getUsed() {
-    return used;
+  /** Returns whether neither this range nor a new reservation can supply {@code count} values. */
+  boolean isExhausted(int count, long maxValue) {
+    return used >= maxValue || (isBelowCounter(maxValue) && !hasValues(count, maxValue));
   }
 
   /** Returns whether the next {@code count} values, or all up to {@code maxValue}, are owned. */

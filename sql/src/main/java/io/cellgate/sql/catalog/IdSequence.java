@@ -126,7 +126,7 @@ final class IdSequence {
     if (count == 0 && tryClaim(request)) {
       return () -> request.callback().onSuccess(0L);
     }
-    if (count > 0 && isChecked && range.getUsed() >= request.getMaxValue()) {
+    if (count > 0 && isChecked && range.isExhausted(count, request.getMaxValue())) {
       return () ->
           request
               .callback()

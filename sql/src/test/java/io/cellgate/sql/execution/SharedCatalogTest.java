@@ -33,6 +33,8 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The catalog and AUTO_INCREMENT counters, as a second router sees them. */
 class SharedCatalogTest {
@@ -214,6 +216,30 @@ class SharedCatalogTest {
     assertThat(allocateValues(database.getAllocator(), table, 1)).isEqualTo(Long.MAX_VALUE);
     assertThatThrownBy(() -> allocateValues(database.getAllocator(), table, 1))
         .hasMessageContaining("exhausted");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "TINYINT, 127",
+    "SMALLINT, 32760",
+    "INT, 2147483548",
+    "BIGINT, 9223372036854775807",
+    "BIGINT UNSIGNED, 18446744073709551615"
+  })
+  void reportsExhaustionWhenAnotherRouterReservedLastValue(String type, String explicitId) {
+    TableDefinition table = createAutoIncrementTable(type);
+    database.run("INSERT INTO t VALUES (" + explicitId + ")");
+    CompletableFuture<Long> result = new CompletableFuture<>();
+
+    otherAllocator
+        .beginStatement(database.cluster, database.loop, table)
+        .allocate(1, Callback.of(result::complete, result::completeExceptionally));
+    for (int taskCount = 0; taskCount < 1000 && !result.isDone(); taskCount++) {
+      database.loop.runNextTask();
+    }
+
+    assertThat(result).isCompletedExceptionally();
+    assertThat(((DatabaseException) result.exceptionNow()).getCode()).isEqualTo(1467);
   }
 
   private TableDefinition createAutoIncrementTable(String type) {
