@@ -63,6 +63,11 @@ final class IndexBackfill {
     }
   }
 
+  private static Stream<List<byte[]>> splitKeys(List<byte[]> keys, int partSize) {
+    return Stream.iterate(0, first -> first < keys.size(), first -> first + partSize)
+        .map(first -> keys.subList(first, Math.min(first + partSize, keys.size())));
+  }
+
   /** Indexes one page of keys, and meanwhile lists the next. */
   private final class Round {
     private final int shard;
@@ -78,20 +83,29 @@ final class IndexBackfill {
           BackfillPrograms.createScanRequest(shard, build, scanStart),
           output -> nextKeys = BackfillPrograms.decodeKeys(output),
           null);
-      indexRows(keys, ROWS_PER_TRANSACTION);
+      splitKeys(keys, ROWS_PER_TRANSACTION).forEach(batch -> indexParts(List.of(batch)));
       finishStep();
     }
 
-    private void indexRows(List<byte[]> keys, int batchSize) {
-      for (int first = 0; first < keys.size(); first += batchSize) {
-        List<byte[]> batch = keys.subList(first, Math.min(first + batchSize, keys.size()));
-        runProgram(
-            BackfillPrograms.createWriteRequest(shard, build, batch),
-            _ -> {},
-            batch.size() == 1
-                ? null
-                : () -> indexRows(batch, Math.ceilDiv(batch.size(), SPLIT_FACTOR)));
+    /**
+     * Indexes {@code parts} in sequence. Under a range lock every part is split, so concurrent
+     * parts would open one transaction per row.
+     */
+    private void indexParts(List<List<byte[]>> parts) {
+      if (parts.isEmpty()) {
+        return;
       }
+      List<byte[]> keys = parts.getFirst();
+      List<List<byte[]>> laterParts = parts.subList(1, parts.size());
+      int splitSize = Math.ceilDiv(keys.size(), SPLIT_FACTOR);
+      runProgram(
+          BackfillPrograms.createWriteRequest(shard, build, keys),
+          _ -> indexParts(laterParts),
+          keys.size() == 1
+              ? null
+              : () ->
+                  indexParts(
+                      Stream.concat(splitKeys(keys, splitSize), laterParts.stream()).toList()));
     }
 
     /** With {@code onLocked} the program does not queue for a lock: that runs instead. */

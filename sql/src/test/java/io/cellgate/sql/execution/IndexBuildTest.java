@@ -3,18 +3,27 @@ package io.cellgate.sql.execution;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.core.shard.Cluster;
+import io.cellgate.core.shard.Page;
+import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.Transaction;
+import io.cellgate.core.shard.TransactionOptions;
 import io.cellgate.sql.ast.DdlStatement;
+import io.cellgate.sql.catalog.BackfillRequests;
 import io.cellgate.sql.catalog.DdlExecutor;
 import io.cellgate.sql.parser.Parser;
 import io.cellgate.sql.program.PageLimits;
 import io.cellgate.sql.testing.TestLoop;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -399,8 +408,67 @@ class IndexBuildTest {
     assertThat(getIndexStates()).isEmpty();
   }
 
+  @Test
+  void splitBatchKeepsOneTransactionOpenUnderRangeLock() {
+    CompletableFuture<Void> lockRelease = new CompletableFuture<>();
+    startDdl(createClusterWithLockedRows(lockRelease), "CREATE INDEX i ON t (code)");
+    for (int taskCount = 0; taskCount < 10_000; taskCount++) {
+      database.loop.runNextTask();
+      builderLoop.runNextTask();
+    }
+    assertThat(outcome).isNotDone();
+    int maxBatchCount = ROW_COUNT / 256 + database.cluster.getShardCount();
+    assertThat(lockRelease.getNumberOfDependents()).isBetween(1, maxBatchCount);
+
+    lockRelease.complete(null);
+    finishDdl();
+
+    assertThat(getIndexStates()).containsExactly("i readable");
+    database.assertStorageIsConsistent();
+  }
+
+  /** Until {@code lockRelease}, backfill writes wait, or fail if their timeout is below 1 s. */
+  private Cluster createClusterWithLockedRows(CompletableFuture<Void> lockRelease) {
+    return createProxy(
+        Cluster.class,
+        (_, method, arguments) ->
+            method.getName().equals("beginTransaction")
+                ? beginBlockedTransaction((TransactionOptions) arguments[0], lockRelease)
+                : method.invoke(database.cluster, arguments));
+  }
+
+  @SuppressWarnings("unchecked") // The arguments are those of Transaction.executeAndCommit.
+  private Transaction beginBlockedTransaction(
+      TransactionOptions options, CompletableFuture<Void> lockRelease) {
+    Transaction transaction = database.cluster.beginTransaction(options);
+    return createProxy(Transaction.class, (_, method, arguments) -> {
+      if (lockRelease.isDone() || !method.getName().equals("executeAndCommit")) {
+        return method.invoke(transaction, arguments);
+      }
+      List<ShardRequest> requests = (List<ShardRequest>) arguments[0];
+      Callback<List<Page>> callback = (Callback<List<Page>>) arguments[1];
+      if (!BackfillRequests.isWriteRequest(requests.getFirst())) {
+        transaction.executeAndCommit(requests, callback);
+      } else if (options.lockWaitTimeoutNanos() < TimeUnit.SECONDS.toNanos(1)) {
+        builderLoop.execute(
+            () -> callback.onFailure(ClusterError.LOCK_WAIT_TIMEOUT.toException("Row is locked")));
+      } else {
+        var _ = lockRelease.thenRun(() -> transaction.executeAndCommit(requests, callback));
+      }
+      return null;
+    });
+  }
+
+  private static <T> T createProxy(Class<T> type, InvocationHandler handler) {
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
+  }
+
   private Cancellable startDdl(String sql) {
-    return new DdlExecutor(database.cluster, builderLoop, database.catalogCache)
+    return startDdl(database.cluster, sql);
+  }
+
+  private Cancellable startDdl(Cluster cluster, String sql) {
+    return new DdlExecutor(cluster, builderLoop, database.catalogCache)
         .execute(
             (DdlStatement) Parser.parse(sql).statement(),
             "app",
