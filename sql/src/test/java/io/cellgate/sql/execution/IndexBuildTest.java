@@ -441,22 +441,24 @@ class IndexBuildTest {
   private Transaction beginBlockedTransaction(
       TransactionOptions options, CompletableFuture<Void> lockRelease) {
     Transaction transaction = database.cluster.beginTransaction(options);
-    return createProxy(Transaction.class, (_, method, arguments) -> {
-      if (lockRelease.isDone() || !method.getName().equals("executeAndCommit")) {
-        return method.invoke(transaction, arguments);
-      }
-      List<ShardRequest> requests = (List<ShardRequest>) arguments[0];
-      Callback<List<Page>> callback = (Callback<List<Page>>) arguments[1];
-      if (!BackfillRequests.isWriteRequest(requests.getFirst())) {
-        transaction.executeAndCommit(requests, callback);
-      } else if (options.lockWaitTimeoutNanos() < TimeUnit.SECONDS.toNanos(1)) {
-        builderLoop.execute(
-            () -> callback.onFailure(ClusterError.LOCK_WAIT_TIMEOUT.toException("Row is locked")));
-      } else {
-        var _ = lockRelease.thenRun(() -> transaction.executeAndCommit(requests, callback));
-      }
-      return null;
-    });
+    return createProxy(
+        Transaction.class,
+        (_, method, arguments) -> {
+          if (lockRelease.isDone() || !method.getName().equals("executeAndCommit")) {
+            return method.invoke(transaction, arguments);
+          }
+          List<ShardRequest> requests = (List<ShardRequest>) arguments[0];
+          Callback<List<Page>> callback = (Callback<List<Page>>) arguments[1];
+          if (!BackfillRequests.isWriteRequest(requests.getFirst())) {
+            transaction.executeAndCommit(requests, callback);
+          } else if (options.lockWaitTimeoutNanos() < TimeUnit.SECONDS.toNanos(1)) {
+            builderLoop.execute(() ->
+                callback.onFailure(ClusterError.LOCK_WAIT_TIMEOUT.toException("Row is locked")));
+          } else {
+            var _ = lockRelease.thenRun(() -> transaction.executeAndCommit(requests, callback));
+          }
+          return null;
+        });
   }
 
   private static <T> T createProxy(Class<T> type, InvocationHandler handler) {
