@@ -13,4 +13,5 @@ A sibling, found by reading: [9002 for memory](F70-refused-savepoint-splits-tran
 
 Three tests expected 1213 from `SAVEPOINT`, and now expect it from the next statement.
 
-**Cost.** The error arrives one statement later. A connection can hold 144 more bytes outside the budget.
+**Cost.** The error arrives one statement later. A connection can hold 144 more bytes outside the budget. A second tester found that it widens [F153](F153-concurrent-nested-transaction.md).
+An application that catches 1213 and continues can also end with 1305 from `RELEASE SAVEPOINT`, or pool its connection without `ROLLBACK` after an empty nested transaction (F38). Neither commits anything.

@@ -167,8 +167,25 @@ class RouterLimitsIT {
   }
 
   @Test
-  void connectionsBeyondDescriptorLimitAreRefused() {
+  void connectionsBeyondDescriptorLimitAreRefused() throws SQLException {
+    // Only several administrators together can take the connections that root must leave.
+    List<String> users = IntStream.range(0, 10).mapToObj(index -> "admin" + index).toList();
+    for (String user : users) {
+      execute(
+          connection,
+          "CREATE USER " + user + " IDENTIFIED BY 'secret'",
+          "GRANT ALL ON *.* TO " + user + " WITH GRANT OPTION");
+    }
+    String url = cluster.getJdbcUrl(TestCluster.Driver.MYSQL, "a", database);
     connectUntilRefused();
+
+    List<String> messages = new ArrayList<>();
+    for (String user : users) {
+      messages.add(
+          connectUntilRefused(() -> clients.add(DriverManager.getConnection(url, user, "secret"))));
+    }
+
+    assertThat(messages).anyMatch(message -> message.contains("open files leaves"));
   }
 
   @Test
@@ -196,15 +213,22 @@ class RouterLimitsIT {
 
   /** These connections log in, because a socket that does not is closed for a new one after 1 s. */
   private void connectUntilRefused() {
-    assertThatThrownBy(
+    var _ = connectUntilRefused(this::connect);
+  }
+
+  /** Returns the message of the refusal. */
+  private static String connectUntilRefused(Callable<?> openConnection) {
+    return assertThatThrownBy(
             () -> {
               for (int index = 0; index < DESCRIPTOR_LIMIT; index++) {
-                connect();
+                openConnection.call();
               }
             })
         .hasMessageContaining("Too many connections")
         .isInstanceOfSatisfying(
-            SQLException.class, error -> assertThat(error.getErrorCode()).isEqualTo(1040));
+            SQLException.class, error -> assertThat(error.getErrorCode()).isEqualTo(1040))
+        .actual()
+        .getMessage();
   }
 
   @Test

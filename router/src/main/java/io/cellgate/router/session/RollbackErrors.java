@@ -103,7 +103,7 @@ final class RollbackErrors {
             && state.getSettings().isAutocommit
             && (!wasOpen || error.isRollback());
     if (isFailedBegin && unacknowledgedRollback == null) {
-      unacknowledgedRollback = error;
+      unacknowledgedRollback = isCommitted ? createFailedAfterCommitError(error) : error;
     }
     if (!error.isRollback() || keepsTransaction) {
       transaction.endAfterFailure(false);
@@ -195,6 +195,10 @@ final class RollbackErrors {
       return;
     }
     // 1213 would invite a retry of the transaction that may have committed.
+    if (unacknowledgedRollback.hasCode(ClusterError.FAILED_AFTER_COMMIT)) {
+      throw ClusterError.FAILED_AFTER_COMMIT.toException(
+          "The previous transaction was committed, but the next did not begin; send BEGIN or ROLLBACK");
+    }
     throw unacknowledgedRollback.hasCode(ClusterError.OUTCOME_UNKNOWN)
         ? ClusterError.OUTCOME_UNKNOWN.toException(
             "No transaction began, because the previous commit's outcome is unknown; send ROLLBACK")

@@ -45,6 +45,8 @@ final class ObservedCluster implements Cluster {
   /** While not null, it fails each read of the catalog or an id counter outside a long snapshot. */
   volatile ClusterError catalogFailure;
 
+  volatile ClusterError longSnapshotFailure;
+
   volatile boolean isCutOff;
 
   /** Raising it ages the cached catalog, as a pause of the router does. */
@@ -130,6 +132,11 @@ final class ObservedCluster implements Cluster {
 
   @Override
   public void openLongSnapshot(CutOptions options, Callback<ShardSession> callback) {
+    ClusterError failure = longSnapshotFailure;
+    if (failure != null) {
+      callback.onFailure(failure.toException("injected"));
+      return;
+    }
     Opening opening =
         new Opening(Kind.LONG_SNAPSHOT, options.minPosition(), options.maxStalenessNanos());
     cluster.openLongSnapshot(

@@ -13,6 +13,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Any client can have queued statements before it reads the error that ended their transaction. */
 class QueuedStatementsTest extends SessionFixture {
@@ -117,6 +119,32 @@ class QueuedStatementsTest extends SessionFixture {
     assertFails(connection, INCREMENT, 1213);
     assertFails(connection, TOTAL, 1213);
     execute(connection, "START TRANSACTION WITH CONSISTENT SNAPSHOT");
+    assertThat(queryRow(connection, TOTAL)).isEqualTo("60");
+  }
+
+  @Test
+  void snapshotThatFailsAfterItsCommitReportsNoRollback() throws SQLException {
+    execute(connection, "BEGIN", INCREMENT);
+    cluster.longSnapshotFailure = ClusterError.OVERLOADED;
+    assertFails(connection, "START TRANSACTION WITH CONSISTENT SNAPSHOT", 9007);
+    assertFails(connection, TOTAL, 9007);
+    assertFails(connection, INCREMENT, 9007);
+    assertFails(connection, "COMMIT", 9007);
+    execute(connection, "ROLLBACK");
+    assertThat(queryRow(connection, TOTAL)).isEqualTo("61");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F153: SAVEPOINT succeeds, so its chained write follows ROLLBACK",
+      withExceptions = AssertionFailedError.class)
+  void savepointThenWriteAroundRollbackCommitsNothing() throws SQLException {
+    causeConflict();
+    boolean hasSavepoint = tryExecute("SAVEPOINT typeorm_1");
+    execute(connection, "ROLLBACK");
+    if (hasSavepoint) {
+      tryExecute(INCREMENT);
+    }
     assertThat(queryRow(connection, TOTAL)).isEqualTo("60");
   }
 

@@ -1,0 +1,12 @@
+# F152: After a snapshot that failed with 9007, the next statement reports a rollback
+
+Verdict: fixed. Test: `QueuedStatementsTest.snapshotThatFailsAfterItsCommitReportsNoRollback`
+
+Found by a model tester of the fix of [F129](F129-writes-after-failed-snapshot.md), which caused it. `START TRANSACTION WITH CONSISTENT SNAPSHOT` committed the open transaction and was then refused.
+An application that caught this 9007 got 1213 from its next read, so the retry loop applied one increment in each of its five attempts (3 of 3 runs).
+
+**Cause.** The refusal that follows a failed `BEGIN` kept the original error, and not the fact that a commit had preceded it.
+
+**Fix.** That refusal repeats 9007, as it repeats 9004 after an unknown outcome.
+
+**Cost.** `COMMIT` does not end it; `ROLLBACK` or `BEGIN` does.
