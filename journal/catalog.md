@@ -78,6 +78,7 @@ another had not. It now calls a shard unreadable only after reports have arrived
 ## A backfill blocked writers
 
 A backfill transaction kept up to 256 row locks while it queued for each hot row in turn, and writers reached their lock timeout
-([power-loss.md](power-loss.md)). A batch now waits 10 ms at most, and is then split in 16, down to single rows. Halving would take eight
+([power-loss.md](power-loss.md)). A batch now waits 10 ms at most, and is then split in 16, down to single rows. The parts run in sequence since
+[F143](bugs/F143-backfill-transaction-per-locked-row.md); the factor was chosen for concurrent parts. Halving would take eight
 round trips to isolate one hot row, and each round of the backfill waits for its slowest part; 16 takes two. Skipping locked rows inside the
 shard program would save those trips, but needs a second locking primitive on the node. These were reasoned, not measured.
