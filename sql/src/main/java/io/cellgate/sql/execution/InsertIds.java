@@ -20,6 +20,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -140,7 +141,7 @@ final class InsertIds {
   }
 
   boolean locksUnclaimedId(int index) {
-    return keepsLocks && getSource(index) == IdSource.UNCLAIMED;
+    return keepsLocks && getSource(index) == IdSource.UNCLAIMED && !isNearColumnMaximum(getExplicitId(index));
   }
 
   /**
@@ -151,7 +152,7 @@ final class InsertIds {
     Set<Long> generatedIds = generatedRows.stream().mapToObj(this::getId).collect(toSet());
     int[] skipped =
         IntStream.range(0, rows.size())
-            .filter(index -> precedesGeneratedIds(index) && !outcome.isInserted(index))
+            .filter(index -> precedesGeneratedIds(index) && !storesId(outcome, index))
             .filter(index -> !generatedIds.contains(getExplicitId(index)))
             .toArray();
     if (Arrays.stream(skipped)
@@ -187,11 +188,11 @@ final class InsertIds {
     Deque<Long> unusedIds = new ArrayDeque<>();
     for (int index = 0; index < rows.size(); index++) {
       if (generatedRows.get(index)) {
-        boolean isUsed = outcome.usesGeneratedId(index, getId(index));
+        boolean isUsed = storesId(outcome, index);
         unusedIds.add(getId(index));
         changed |= isUsed && unusedIds.size() > 1;
         rows.get(index)[column] = isUsed ? unusedIds.removeFirst() : unusedIds.getFirst();
-      } else if (outcome.isInserted(index)) {
+      } else if (storesId(outcome, index)) {
         long explicitId = getExplicitId(index);
         unusedIds.removeIf(id -> id <= explicitId);
       }
@@ -212,16 +213,19 @@ final class InsertIds {
 
   /**
    * Gives back what MySQL would not have used: the values of rows that it would not have reached or
-   * inserted. Does nothing if they stay locked.
+   * inserted. Of values that stay locked, it gives back only those near the column's maximum.
    */
   void releaseUnusedIds(InsertOutcome outcome) {
-    if (keepsLocks) {
+    if (keepsLocks && streamTakenIds().noneMatch(this::isNearColumnMaximum)) {
       return;
     }
     Map.Entry<Integer, Long> interval = intervalEnds.floorEntry(outcome.getLastReachedIndex());
     long highestUsed = interval == null ? 0 : interval.getValue();
     for (int index = 0; index < rows.size(); index++) {
-      highestUsed = Math.max(highestUsed, outcome.isInserted(index) ? getExplicitId(index) : 0);
+      highestUsed = Math.max(highestUsed, outcome.isInserted(index) ? getSaturatedId(index) : 0);
+    }
+    if (keepsLocks) {
+      highestUsed = streamTakenIds().filter(id -> !isNearColumnMaximum(id)).reduce(highestUsed, Math::max);
     }
     ids.release(Math.max(highestUsed, outcome.getHighestUpdatedId()));
   }
@@ -251,11 +255,33 @@ final class InsertIds {
         && getExplicitId(index) > 0;
   }
 
-  /** A value beyond the counter's range counts as its last one. */
+  private boolean storesId(InsertOutcome outcome, int index) {
+    return outcome.usesGeneratedId(index, getId(index));
+  }
+
+  /** Returns the values of all rows and the ends of all intervals. */
+  private LongStream streamTakenIds() {
+    return LongStream.concat(
+        IntStream.range(0, rows.size()).mapToLong(this::getSaturatedId),
+        LongStream.concat(intervalEnds.values().stream().mapToLong(Long::longValue), LongStream.of(intervalEnd)));
+  }
+
+  /**
+   * Returns whether {@code id} is in the last ninth of the column's range. Skipping past such a
+   * locked value could exhaust the column, which is worse than a wait for its lock.
+   */
+  private boolean isNearColumnMaximum(long id) {
+    long margin = id / 8;
+    return id > 0 && (id > Long.MAX_VALUE - margin || !Numbers.isInRange(table.getColumnType(column), id + margin));
+  }
+
   private long getExplicitId(int index) {
-    return !generatedRows.get(index) && rows.get(index)[column] instanceof Number id
-        ? Numbers.toSaturatedLong(id)
-        : 0;
+    return generatedRows.get(index) ? 0 : getSaturatedId(index);
+  }
+
+  /** A value beyond the counter's range counts as its last one. */
+  private long getSaturatedId(int index) {
+    return rows.get(index)[column] instanceof Number id ? Numbers.toSaturatedLong(id) : 0;
   }
 
   /** Returns false if it has started an operation. */

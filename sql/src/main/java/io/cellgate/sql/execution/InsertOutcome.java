@@ -54,7 +54,7 @@ final class InsertOutcome {
     return assignedIds.contains(id);
   }
 
-  /** Returns whether the row was inserted, or its update has stored its generated {@code id}. */
+  /** Returns whether the row was inserted, or its update has stored its proposed {@code id}. */
   boolean usesGeneratedId(int index, long id) {
     Conflict conflict = conflictsByIndex.get(index);
     return isInserted(index)

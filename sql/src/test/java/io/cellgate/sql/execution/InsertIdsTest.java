@@ -1,0 +1,92 @@
+package io.cellgate.sql.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cellgate.core.runtime.Callback;
+import io.cellgate.core.shard.Transaction;
+import io.cellgate.sql.catalog.AutoIncrementAllocator;
+import io.cellgate.sql.program.PageLimits;
+import io.cellgate.sql.schema.TableDefinition;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** How the explicit ids of rows that are not inserted affect generated ids. */
+class InsertIdsTest {
+  private final TestDatabase database = new TestDatabase(3, PageLimits.ON_REPLICAS);
+
+  @BeforeEach
+  void createTable() {
+    database.run(
+        "CREATE TABLE t (id INT AUTO_INCREMENT, buyer INT, PRIMARY KEY (id, buyer), UNIQUE KEY (buyer)) PARTITION BY KEY (buyer)");
+    database.run("INSERT INTO t (buyer) VALUES (1), (2), (3)");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "(4, 1), (NULL, 2); VALUES(id); 4 5 3",
+        "(11, 1), (NULL, 8); VALUES(id); 11 2 3 12",
+        "(NULL, 1), (4, 2), (NULL, 3); IF(buyer = 1, id, VALUES(id)); 1 4 5"
+      })
+  void generatedIdExceedsExplicitIdStoredByUpdate(String rows, String newId, String expectedIds) {
+    database.run("INSERT INTO t VALUES " + rows + " ON DUPLICATE KEY UPDATE id = " + newId);
+
+    assertThat(database.run("SELECT id FROM t ORDER BY buyer"))
+        .containsExactly(expectedIds.split(" "));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "(2147483647, 1); 4",
+        "(1, 1), (2147483647, 8); 4",
+        "(9, 1), (2147483647, 8); 10",
+        "(1, 1), (2147483600, 8), (NULL, 9); 4"
+      })
+  void failedInsertReleasesIdsNearColumnMaximum(String rows, long expectedId) {
+    Transaction transaction = database.beginTransaction();
+    assertThatThrownBy(() -> database.run("INSERT INTO t VALUES " + rows, transaction))
+        .hasMessageContaining("Duplicate entry");
+
+    assertThat(allocateId(database.getAllocator())).isEqualTo(expectedId);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "INSERT INTO t VALUES (2147483000, 8); 2147483001",
+        "INSERT INTO t VALUES (2147483000, 1) ON DUPLICATE KEY UPDATE id = VALUES(id); 2147483001",
+        "INSERT IGNORE INTO t VALUES (2147483000, 1), (NULL, 8); 5",
+        "INSERT IGNORE INTO t VALUES (2147483000, 8), (2147483100, 1), (NULL, 9); 2147483002"
+      })
+  void storedIdsAreNotReleased(String insert, long expectedId) {
+    database.run(insert, database.beginTransaction());
+
+    assertThat(allocateId(database.getAllocator())).isEqualTo(expectedId);
+  }
+
+  @Test
+  void ignoredIdNearColumnMaximumIsNotClaimed() {
+    database.run("INSERT IGNORE INTO t VALUES (2147483000, 1)", database.beginTransaction());
+
+    assertThat(allocateId(database.getAllocator())).isEqualTo(4);
+    assertThat(allocateId(new AutoIncrementAllocator(database.catalogCache))).isEqualTo(129);
+  }
+
+  private long allocateId(AutoIncrementAllocator allocator) {
+    TableDefinition table = database.catalogCache.getCatalog().findTable("app", "t");
+    CompletableFuture<Long> nextId = new CompletableFuture<>();
+    allocator
+        .beginStatement(database.cluster, database.loop, table)
+        .allocate(1, Callback.of(nextId::complete, nextId::completeExceptionally));
+    database.loop.runUntil(nextId::isDone);
+    return nextId.join();
+  }
+}
