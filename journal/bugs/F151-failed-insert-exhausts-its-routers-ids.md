@@ -1,0 +1,17 @@
+# F151: A failed INSERT in a transaction exhausts its router's ids
+
+Verdict: fixed. Test: `InsertIdsTest.failedInsertReleasesIdsNearColumnMaximum`, `InsertIdsTest.ignoredIdNearColumnMaximumIsNotClaimed`, `InsertIdsTest.storedIdsAreNotReleased`
+
+Found by a model tester of the fix of F130, which caused it. After `BEGIN; INSERT INTO t VALUES (1, 1), (2147483647, 1)` failed with 1062 and was rolled back, the router's inserts
+with generated ids got 1467. So they did after an ignored row with that id. It showed in 6 of 6 runs, and in 0 of 6 on MySQL.
+
+**Cause.** In an open transaction the router skipped past every id that the statement might still lock, even the column's maximum.
+
+**Fix.** An unstored id in the last ninth of the column's range is treated as under autocommit: it is released, or not claimed. Lower ids are still skipped, and stored ids are never released.
+On real processes the next insert got the id after the last row in 9 of 9 runs. Concurrent failing and skipping inserts through one router above 2,000,000,000 generated 7,472 ids without a duplicate.
+A release at the transaction's end was rejected by reading: inserts would get 1467 until then.
+
+**Not changed.** A plain `INSERT` claims its explicit ids before it runs, so its failure leaves the shared counter raised, and other routers reserve above it. Its own router releases nothing if
+another statement has taken or claimed an id meanwhile. Both also hold under autocommit, and held before F130.
+
+**Cost.** F130 remains for the last ninth of the range: an insert that generates such a locked id waits for the transaction.
