@@ -141,7 +141,9 @@ final class InsertIds {
   }
 
   boolean locksUnclaimedId(int index) {
-    return keepsLocks && getSource(index) == IdSource.UNCLAIMED && !isNearColumnMaximum(getExplicitId(index));
+    return keepsLocks
+        && getSource(index) == IdSource.UNCLAIMED
+        && !isNearColumnMaximum(getExplicitId(index));
   }
 
   /**
@@ -225,7 +227,8 @@ final class InsertIds {
       highestUsed = Math.max(highestUsed, outcome.isInserted(index) ? getSaturatedId(index) : 0);
     }
     if (keepsLocks) {
-      highestUsed = streamTakenIds().filter(id -> !isNearColumnMaximum(id)).reduce(highestUsed, Math::max);
+      highestUsed =
+          streamTakenIds().filter(id -> !isNearColumnMaximum(id)).reduce(highestUsed, Math::max);
     }
     ids.release(Math.max(highestUsed, outcome.getHighestUpdatedId()));
   }
@@ -263,7 +266,8 @@ final class InsertIds {
   private LongStream streamTakenIds() {
     return LongStream.concat(
         IntStream.range(0, rows.size()).mapToLong(this::getSaturatedId),
-        LongStream.concat(intervalEnds.values().stream().mapToLong(Long::longValue), LongStream.of(intervalEnd)));
+        LongStream.concat(
+            intervalEnds.values().stream().mapToLong(Long::longValue), LongStream.of(intervalEnd)));
   }
 
   /**
@@ -272,7 +276,9 @@ final class InsertIds {
    */
   private boolean isNearColumnMaximum(long id) {
     long margin = id / 8;
-    return id > 0 && (id > Long.MAX_VALUE - margin || !Numbers.isInRange(table.getColumnType(column), id + margin));
+    return id > 0
+        && (id > Long.MAX_VALUE - margin
+            || !Numbers.isInRange(table.getColumnType(column), id + margin));
   }
 
   private long getExplicitId(int index) {
