@@ -1,6 +1,8 @@
 # F151: A failed INSERT in a transaction exhausts its router's ids
 
-Verdict: fixed. Test: `InsertIdsTest.failedInsertReleasesIdsNearColumnMaximum`, `InsertIdsTest.ignoredIdNearColumnMaximumIsNotClaimed`, `InsertIdsTest.storedIdsAreNotReleased`
+Verdict: open. Test: `InsertIdsTest.failedInsertDoesNotRaiseIdsOfOtherRouters`
+
+The regression is fixed (`InsertIdsTest.failedInsertReleasesIdsNearColumnMaximum`, `InsertIdsTest.ignoredIdNearColumnMaximumIsNotClaimed`, `InsertIdsTest.storedIdsAreNotReleased`). Its older form, on other routers, is open.
 
 Found by a model tester of the fix of F130, which caused it. After `BEGIN; INSERT INTO t VALUES (1, 1), (2147483647, 1)` failed with 1062 and was rolled back, the router's inserts
 with generated ids got 1467. So they did after an ignored row with that id. It showed in 6 of 6 runs, and in 0 of 6 on MySQL.
@@ -13,5 +15,8 @@ A release at the transaction's end was rejected by reading: inserts would get 14
 
 **Not changed.** A plain `INSERT` claims its explicit ids before it runs, so its failure leaves the shared counter raised, and other routers reserve above it. Its own router releases nothing if
 another statement has taken or claimed an id meanwhile. Both also hold under autocommit, and held before F130.
+No fix was tried: lowering the counter needs a new shard program, and must not undo a reservation of another router.
 
 **Cost.** F130 remains for the last ninth of the range: an insert that generates such a locked id waits for the transaction.
+
+Known issue: after a failed `INSERT` with an explicit id at or near the maximum of an `AUTO_INCREMENT` column, other routers get 1467 once their ranges are used up, and under concurrent inserts its own router can too. Run `ALTER TABLE t AUTO_INCREMENT = 1`.

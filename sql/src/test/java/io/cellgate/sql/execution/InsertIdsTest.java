@@ -13,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How the explicit ids of rows that are not inserted affect generated ids. */
 class InsertIdsTest {
@@ -78,6 +79,18 @@ class InsertIdsTest {
 
     assertThat(allocateId(database.getAllocator())).isEqualTo(4);
     assertThat(allocateId(new AutoIncrementAllocator(database.catalogCache))).isEqualTo(129);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F151: a plain INSERT raises the shared counter before it runs",
+      withExceptions = AssertionError.class)
+  void failedInsertDoesNotRaiseIdsOfOtherRouters() {
+    assertThatThrownBy(() -> database.run("INSERT INTO t VALUES (2147483000, 1)"))
+        .hasMessageContaining("Duplicate entry");
+
+    assertThat(allocateId(new AutoIncrementAllocator(database.catalogCache)))
+        .isLessThan(2147483000);
   }
 
   private long allocateId(AutoIncrementAllocator allocator) {
