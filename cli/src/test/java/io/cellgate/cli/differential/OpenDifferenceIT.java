@@ -398,6 +398,27 @@ class OpenDifferenceIT {
   }
 
   @Test
+  @ExpectedToFail(value = "F149: error 1235", withExceptions = AssertionFailedError.class)
+  void malformedIdOrNonLeadingIndexColumnAgrees() throws Exception {
+    for (ProtocolClient client : List.of(mysql, cellgate)) {
+      client.requireSuccess(
+          "CREATE TABLE tenant_files (id INT PRIMARY KEY, tenant INT, uuid VARCHAR(40),"
+              + " title TEXT, KEY (tenant, uuid))");
+      client.requireSuccess("INSERT INTO tenant_files VALUES (1, 0, '3e2f9c1a', 'report')");
+    }
+    checkAgreement(
+        "SELECT title FROM tenant_files WHERE id = ? OR uuid = '3e2f9c1a' with STRING:3e2f9c1a");
+  }
+
+  @Test
+  @ExpectedToFail(value = "F149: error 3065", withExceptions = AssertionFailedError.class)
+  void distinctAnyValueSortedByItsCastAgrees() {
+    checkAgreement(
+        "SELECT DISTINCT ANY_VALUE(COALESCE(DATE(created), created)) FROM documents"
+            + " ORDER BY CAST(ANY_VALUE(COALESCE(DATE(created), created)) AS DOUBLE)");
+  }
+
+  @Test
   void overlappingDelimiterAgrees() throws Exception {
     checkAgreement("SELECT SUBSTRING_INDEX('a:::b', '::', -1)");
   }

@@ -93,6 +93,11 @@ class ValuesIT {
       strings = {
         "NULLIF(YEAR(day), 0) DIV -3 FROM t",
         "NULLIF(-3e0, id) FROM t",
+        "('2020-01-31' + INTERVAL 1 DAY) + 0",
+        "id FROM t WHERE name + INTERVAL 1 DAY = 20200201",
+        "id FROM t WHERE id < '2020-01-31' + INTERVAL 1 DAY",
+        "CAST(name - INTERVAL 1 HOUR AS DOUBLE) FROM t",
+        "CAST(IF(id, name + INTERVAL 1 DAY, '5') AS DECIMAL(14)) FROM t",
         "ANY_VALUE(COALESCE(day, NOW())) / 7 FROM t",
         "NULLIF(?, starts) FROM t with STRING:2024-03-31 23:59:59",
         "CAST(? AS DOUBLE) with TIME:PT-1H",

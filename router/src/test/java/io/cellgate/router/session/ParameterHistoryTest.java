@@ -19,7 +19,7 @@ class ParameterHistoryTest extends SessionFixture {
     "ALTER TABLE vouchers MODIFY code VARCHAR(20), SPRING",
     "ALTER TABLE vouchers RENAME COLUMN code TO code, SPRING",
     "ALTER TABLE vouchers ENGINE = InnoDB, SPRING",
-    "ALTER TABLE vouchers ENABLE KEYS, SPRING",
+    "ALTER TABLE vouchers ENABLE KEYS, SPRING STAFF",
     "ALTER TABLE vouchers RENAME TO vouchers, SPRING STAFF",
     "ALTER TABLE stock ADD note INT, SPRING STAFF"
   })

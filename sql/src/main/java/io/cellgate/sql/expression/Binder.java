@@ -62,7 +62,7 @@ public final class Binder {
   /** Binds an expression whose value goes to {@link Values#isTrue}. */
   public BoundExpression bindCondition(Expression node) {
     expectType(node, SqlType.BIGINT);
-    return coercions.toNumber(bind(node));
+    return coercions.convertCondition(bind(node));
   }
 
   /** Returns null unless this binder has bound {@code condition} as such an equality. */
@@ -332,8 +332,8 @@ public final class Binder {
       return Coercions.mapBranches(call, type, conversion::apply);
     } else if (type.getFamily().isNumber()
         && type.kind() != TypeKind.BIGINT
-        && Coercions.hasTemporalOrEnumBranch(operand)) {
-      // Only a cast to an integer reads the text of such a branch.
+        && (Coercions.hasTemporalOrEnumBranch(operand) || Coercions.isDateArithmeticOnText(operand))) {
+      // Only a cast to an integer reads the text of such a value.
       operand = coercions.convert(operand, type.kind() == TypeKind.DECIMAL ? type : SqlType.DOUBLE);
     } else if (type.getFamily().isNumber()
         && (operand.type().kind() == TypeKind.ENUM || Coercions.isHexadecimal(operand))) {

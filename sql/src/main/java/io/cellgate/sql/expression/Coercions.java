@@ -61,6 +61,11 @@ final class Coercions {
       // MySQL's number has the digits of a time in some contexts only.
       throw SqlError.unsupported("a choice between a DATE and a DATETIME as a number; add a CAST");
     }
+    if (type.getFamily().isNumber() && isDateArithmeticOnText(operand)) {
+      // MySQL reads all digits of the date, but only the year from a cache or a temporary table.
+      throw SqlError.unsupported(
+          "date arithmetic on a string as a number; CAST the string to DATE or DATETIME");
+    }
     if (operand instanceof Call call
         && call.operator() == Operator.CASE
         && (source.getFamily().isNumber() || type.getFamily().isNumber())) {
@@ -142,7 +147,17 @@ final class Coercions {
             .anyMatch(branch ->
                 branch.type().getFamily().isTemporal()
                     || branch.type().kind() == TypeKind.ENUM
+                    || isDateArithmeticOnText(branch)
                     || hasTemporalOrEnumBranch(branch));
+  }
+
+  /** Returns whether {@code operand} adds an interval to a string, in any collation. */
+  static boolean isDateArithmeticOnText(BoundExpression operand) {
+    return operand instanceof Call call
+        && call.type().getFamily() == TypeFamily.STRING
+        && (call.operator() == Operator.DATE_ADD
+            || (call.operator() == Operator.CONVERT
+                && isDateArithmeticOnText(call.operands().getFirst())));
   }
 
   private static BoundExpression unwrapBranch(BoundExpression branch) {
@@ -222,6 +237,18 @@ final class Coercions {
       return convert(operand, type.scale() == 0 ? SqlType.BIGINT : SqlType.ofDecimal(type.scale()));
     }
     return type.getFamily().isNumber() ? operand : convert(operand, SqlType.DOUBLE);
+  }
+
+  /** Returns {@code operand} as a number that is only tested for zero and NULL. */
+  BoundExpression convertCondition(BoundExpression operand) {
+    boolean isAnyValueOfDateChoice =
+        operand instanceof Call call
+            && call.operator() == Operator.ANY_VALUE
+            && hasDateBranch(call, DATE_CHOICES);
+    // The truth value does not depend on how many digits of the date MySQL reads.
+    return isAnyValueOfDateChoice || isDateArithmeticOnText(operand)
+        ? Call.of(Operator.CONVERT, SqlType.DOUBLE, operand)
+        : toNumber(operand);
   }
 
   /** Returns {@code operand} as a count or position, whose values are Long. */

@@ -404,7 +404,7 @@ final class ComparisonBinder {
     if (family.isExactNumber() || Coercions.isHexadecimal(operand)) {
       return coercions.toNumber(operand);
     }
-    return otherFamily == TypeFamily.INTEGER
+    return otherFamily == TypeFamily.INTEGER && !Coercions.isDateArithmeticOnText(operand)
         ? Call.of(Operator.INTEGER_COMPARAND, exact, operand)
         : coercions.convert(operand, exact);
   }

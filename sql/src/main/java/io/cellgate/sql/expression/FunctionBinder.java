@@ -106,7 +106,7 @@ final class FunctionBinder {
     List<BoundExpression> operands = new ArrayList<>();
     for (int index = 0; index < results.size(); index++) {
       if (index < conditions.size()) {
-        operands.add(coercions.toNumber(conditions.get(index)));
+        operands.add(coercions.convertCondition(conditions.get(index)));
       }
       operands.add(coercions.convertBranch(results.get(index), type));
     }

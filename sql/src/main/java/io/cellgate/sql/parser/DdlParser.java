@@ -191,8 +191,6 @@ final class DdlParser {
       skipExecutionOptions();
     } else if (tokens.acceptAny("DISABLE", "ENABLE")) {
       tokens.expect("KEYS");
-      alterations.add(
-          new DdlStatement.SetOptions(new DdlStatement.Options(null, null, null, null)));
     } else {
       int firstIndex = tokens.getIndex();
       alterations.add(new DdlStatement.SetOptions(elements.parseOptions()));

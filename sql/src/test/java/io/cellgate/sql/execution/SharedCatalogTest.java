@@ -54,7 +54,7 @@ class SharedCatalogTest {
         .hasSize(200)
         .isEqualTo(database.catalogCache.getCatalog().getTables("app"));
     database.run("CREATE TABLE IF NOT EXISTS t1 (a INT PRIMARY KEY)");
-    database.run("ALTER TABLE t1 ALGORITHM = INPLACE");
+    database.run("ALTER TABLE t1 DISABLE KEYS");
     assertThat(
             this.<Catalog>waitForResult(callback ->
                 otherCache.refreshFromReplicas(database.cluster, database.loop, callback)))
