@@ -28,5 +28,5 @@ No case that ends with a well-formed number changed. The joins of the set crosse
 **Failed attempt.** A model of competing indexes lowered the differences of another set from 123 to 72, but 32 writes that MySQL accepts got 1292. The likely cause is that the router binds again when it repeats a statement,
 and then saw the `DECIMAL` type of its own first binding. `ParameterHistory` now stores the saturated number in the parameters.
 
-**Cost.** 526 cases that were equal are refused. `tenant = 0 AND (id = ? OR uuid = ?)` with an indexed `tenant` is refused for UUIDs such as `3e2f9c1a-...`; `id = ? OR uuid = ?` alone is not.
+**Cost.** 526 cases that were equal are refused. `tenant = 0 AND (id = ? OR uuid = ?)` with an indexed `tenant` is refused for UUIDs such as `3e2f9c1a-...`; `id = ? OR uuid = ?` alone is refused in an inner join, or if `uuid` is only a non-leading index column ([F149](F149-refusals-of-statements-that-agreed.md)).
 56 writes with an overflowing prefix newly get 1292 where MySQL matches no row.

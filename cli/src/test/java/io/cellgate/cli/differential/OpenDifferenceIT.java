@@ -411,6 +411,14 @@ class OpenDifferenceIT {
   }
 
   @Test
+  @ExpectedToFail(value = "X-sql: the seconds are not rounded", withExceptions = AssertionFailedError.class)
+  void unixTimestampOfNullIfOfDateArithmeticAgrees() {
+    checkAgreement(
+        "SELECT UNIX_TIMESTAMP(NULLIF(CONCAT(created, '.7') + INTERVAL 1 DAY, '5'))"
+            + " FROM documents");
+  }
+
+  @Test
   @ExpectedToFail(value = "F149: error 3065", withExceptions = AssertionFailedError.class)
   void distinctAnyValueSortedByItsCastAgrees() {
     checkAgreement(
