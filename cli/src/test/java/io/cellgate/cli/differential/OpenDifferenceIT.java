@@ -411,7 +411,9 @@ class OpenDifferenceIT {
   }
 
   @Test
-  @ExpectedToFail(value = "X-sql: the seconds are not rounded", withExceptions = AssertionFailedError.class)
+  @ExpectedToFail(
+      value = "X-sql: the seconds are not rounded",
+      withExceptions = AssertionFailedError.class)
   void unixTimestampOfNullIfOfDateArithmeticAgrees() {
     checkAgreement(
         "SELECT UNIX_TIMESTAMP(NULLIF(CONCAT(created, '.7') + INTERVAL 1 DAY, '5'))"

@@ -332,7 +332,8 @@ public final class Binder {
       return Coercions.mapBranches(call, type, conversion::apply);
     } else if (type.getFamily().isNumber()
         && type.kind() != TypeKind.BIGINT
-        && (Coercions.hasTemporalOrEnumBranch(operand) || Coercions.isDateArithmeticOnText(operand))) {
+        && (Coercions.hasTemporalOrEnumBranch(operand)
+            || Coercions.isDateArithmeticOnText(operand))) {
       // Only a cast to an integer reads the text of such a value.
       operand = coercions.convert(operand, type.kind() == TypeKind.DECIMAL ? type : SqlType.DOUBLE);
     } else if (type.getFamily().isNumber()
