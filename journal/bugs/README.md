@@ -3,7 +3,7 @@
 Model testers found these in 8202c94 and in its fixes. N is a bug with a reproduction on 8202c94. L, W, S, C, B and T come from older notes: lost data, wrong answers, security, crashes,
 broken promises and suspect tests. F is a later find of a tester, and X one that was made while fixing another.
 
-Of 316 files, 248 are fixed, 27 are open, 4 were not reproduced, and 37 break no promise.
+Of 329 files, 256 are fixed, 32 are open, 4 were not reproduced, and 37 break no promise.
 
 | Id | Bug | Verdict | Tests |
 |---|---|---|---|
@@ -258,8 +258,20 @@ Of 316 files, 248 are fixed, 27 are open, 4 were not reproduced, and 37 break no
 | [F137](F137-failed-forced-recovery-empties-replicas.md) | force-recovery empties replicas and then reports only a timeout | fixed | `ForcedRecoveryHistoryIT` |
 | [F138](F138-cast-of-coalesced-date.md) | CAST of a coalesced DATE appends the digits of a time | fixed | `ValuesIT` |
 | [F139](F139-small-sql-differences.md) | Three small differences from MySQL | fixed | `ValuesIT` |
+| [F140](F140-earlier-recovery-outranks-later.md) | Nodes of an earlier forced recovery erase the three verified replicas of a later one | fixed | `AbandonedHistoryTest` |
+| [F141](F141-cut-spans-restore.md) | An open `READ ONLY` transaction reads two states across a restore of all nodes | fixed | `RestoredShardScenarioTest` |
+| [F142](F142-insert-hangs-on-exhausted-counter.md) | an INSERT never returns if another router has exhausted the AUTO_INCREMENT counter | fixed | `SharedCatalogTest` |
+| [F143](F143-backfill-transaction-per-locked-row.md) | CREATE INDEX beside a locking scan opens a transaction for each row | fixed | `IndexBuildTest` |
+| [F144](F144-waiting-groups-depose-primary.md) | Deadlock probes among large groups of waiting shared holders depose the primary | open | `WaitingGroupsScenarioTest` |
 | [F145](F145-driver-failover-drops-read-mode.md) | A JDBC driver's failover drops `read_mode = 'strong'` | breaks no promise |  |
 | [F146](F146-retries-fail-on-a-hot-row.md) | A transaction that reads and then updates a frequently written row can fail in every retry | breaks no promise |  |
+| [F147](F147-disable-keys-aborts-transactions.md) | DISABLE KEYS and ENABLE KEYS abort other transactions | fixed | `SharedCatalogTest` |
+| [F148](F148-date-arithmetic-on-text-as-number.md) | Date arithmetic on a string, read as a number, gives the year | fixed | `ValuesIT` |
+| [F149](F149-refusals-of-statements-that-agreed.md) | The fixes of F126 and F138 refuse statements that agreed with MySQL | open | `OpenDifferenceIT` |
+| [F150](F150-upsert-generates-an-id-that-it-assigned.md) | An upsert generates an id that its earlier row has assigned | fixed | `InsertIdsTest` |
+| [F151](F151-failed-insert-exhausts-its-routers-ids.md) | A failed INSERT in a transaction exhausts its router's ids | open | `InsertIdsTest` |
+| [F152](F152-rollback-reported-after-commit.md) | After a snapshot that failed with 9007, the next statement reports a rollback | fixed | `QueuedStatementsTest` |
+| [F153](F153-concurrent-nested-transaction.md) | A nested transaction that is not awaited commits after the ROLLBACK | open | `QueuedStatementsTest` |
 | [X-commit](X-commit-damaged-index-is-omitted.md) | A dump or TRUNCATE during an index rebuild loses the index | fixed | `CatalogRepairTest` |
 | [X-commit](X-commit-duplicate-from-truncated-row.md) | An INSERT gets 1062 from a truncated row, and its transaction commits | fixed | `SchemaChangeScenarioTest` |
 | [X-export](X-export-old-checkpoint-is-unchecked.md) | A checkpoint of an earlier release resumes with a damaged MANIFEST | fixed | `RetainedSnapshotTest` |
@@ -317,6 +329,7 @@ Of 316 files, 248 are fixed, 27 are open, 4 were not reproduced, and 37 break no
 | [X-sql](X-sql-nullif-as-number-in-another-collation.md) | NULLIF of a date is its year as a number, in another collation of the connection | fixed | `ValuesIT` |
 | [X-sql](X-sql-quotients-depend-on-plan.md) | Grouped quotients are rounded in other plans than in MySQL | open | `OpenDifferenceIT` |
 | [X-sql](X-sql-test-fails-without-mysql.md) | `bin/mvn verify` fails without MySQL | fixed | `OpenDifferenceIT` |
+| [X-sql](X-sql-unix-timestamp-of-nullif.md) | UNIX_TIMESTAMP of NULLIF of date arithmetic keeps fractional seconds | open | `OpenDifferenceIT` |
 | [X-sql](X-sql-values-of-leads.md) | LOCATE, a TIME beside a variable, and skipped ids differ from MySQL | fixed | `ValuesIT` |
 | [X-sql](X-sql-values-of-seeds.md) | Eight forms from the differential test give other values or types than MySQL | fixed | `ValuesIT` |
 | [X-status](X-status-index-out-of-range.md) | A message with a shard or replica index that is out of range halts the process | fixed | `MalformedMessageIT` |
