@@ -17,5 +17,5 @@ The list of terms in the status would spare the command reading a note, but chan
 
 **What that cannot cover.** A replica that is stopped during the command is not compared, and discards its extra writes when it returns, as the command states.
 
-**Cost.** The operator must stop or empty a running replica that the newest one cannot reach, or whose last commit is more than 32 terms old. The same holds for one that missed a real forced recovery,
+**Cost.** The operator must stop or empty a running replica that the newest one cannot reach, or whose last commit it has purged and is in no listed term (F154). The same holds for one that missed a real forced recovery,
 if the newest replica is unverified. `DiskRuleTest.replicaOnAnOldDiskDoesNotVote` expects the longer note.

@@ -233,7 +233,10 @@ final class Election {
     contradictingVoters.set(voter, contradicts);
     // A log lists no terms between a snapshot and the next append.
     boolean isInLastTerm = !lacksCommit && response.committed().term() == log.getLast().term();
-    containedVoters.set(voter, response.granted() && (hasCommit || isInLastTerm));
+    // The entries can reach further back than the listed terms, as in a converted log.
+    boolean isContained =
+        hasCommit || isInLastTerm || (!lacksCommit && log.hasEntry(response.committed()));
+    containedVoters.set(voter, response.granted() && isContained);
     boolean isPreVote = response.request().kind() == VoteKind.PRE_VOTE;
     Campaign campaign = isPreVote ? preVote : vote;
     if (!response.granted() || campaign == null || !campaign.request().equals(response.request())) {

@@ -158,6 +158,13 @@ public final class EntryLog {
     return index < base.index() || (index <= last.index() && getTermAt(index) == term);
   }
 
+  /** Unlike {@link #contains}, is false below the base and compares positions, even on disk. */
+  public boolean hasEntry(EntryId entry) {
+    return entry.index() >= base.index()
+        && contains(entry.term(), entry.index())
+        && getId(entry.index()).equals(entry);
+  }
+
   /**
    * Returns the highest index through {@code maxIndex} whose term is at most {@code maxTerm}. A
    * result below the base means that there is none.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cellgate.replication.ClosedPosition;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.HistoryConflictException;
+import io.cellgate.replication.HistoryNotes;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.replication.ReplicatedLog;
 import io.cellgate.replication.consensus.RaftMessage.Acknowledgement;
@@ -20,6 +21,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -149,6 +151,45 @@ final class ConsensusTest {
             HistoryConflictException.class,
             conflict -> assertThat(conflict.isLossAccepted()).isFalse());
     assertThat(node.log.getLast()).isEqualTo(committed);
+  }
+
+  private boolean reportsContainedCommit(EntryId committed) {
+    node.advanceMillis(2000);
+    VoteRequest request = node.takeSent(VoteRequest.class).getLast();
+    node.receive(
+        1,
+        new VoteResponse(
+            node.log.getTerm(),
+            request,
+            true,
+            RecoveryState.UNVERIFIED,
+            0,
+            committed,
+            TermStarts.NONE));
+    return HistoryNotes.reportsContainedCommits(node.consensus.describeProblem(), "1");
+  }
+
+  /** The term starts omit all but the last 32 terms, and all terms before a log's conversion. */
+  @ParameterizedTest
+  @CsvSource({"2, 2, 2, true", "2, 2, 9, false", "1, 2, 2, false", "2, 99, 99, false"})
+  void candidateComparesACommitBeforeItsTermStartsWithTheLogEntry(
+      long term, long index, long position, boolean expectedContained) {
+    receiveLog(40, 0, 0, null, LongStream.rangeClosed(1, 40).toArray());
+    node.syncLog();
+    assertThat(node.log.getTermStarts().coversIndex(2)).isFalse();
+
+    assertThat(reportsContainedCommit(new EntryId(term, index, position)))
+        .isEqualTo(expectedContained);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4", "6"})
+  void candidateWithoutTermStartsDoesNotReportACommitOutsideItsLog(long index) {
+    receiveLog(2, 0, 0, null);
+    node.log.skipTo(new EntryId(2, 5, 5));
+    node.syncLog();
+
+    assertThat(reportsContainedCommit(new EntryId(1, index, index))).isFalse();
   }
 
   @Test
