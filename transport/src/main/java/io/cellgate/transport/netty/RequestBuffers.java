@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -62,7 +63,7 @@ final class RequestBuffers {
         || !connections.contains(connection)) {
       return true;
     }
-    if (frameBytes <= limitBytes / MEDIUM_FRAME_DIVISOR
+    if (isMediumFrame(frameBytes)
         && !waitingFrames.containsKey(connection)
         && tryReserveMediumBytes(connection, frameBytes)) {
       return true;
@@ -126,19 +127,22 @@ final class RequestBuffers {
       reservedBytes += frameBytes;
       next.setWaitsForMemory(false);
     }
-    grantLocalFrames();
+    grantMediumBytes((_, frameBytes) -> isMediumFrame(frameBytes));
+    // Slow links to other sites can hold the whole limit for seconds.
+    grantMediumBytes((connection, _) -> connection.isPeerInLocalSite());
   }
 
-  /**
-   * Slow links to other sites can hold the whole limit for seconds, so waiting frames from this
-   * site may use the bytes of medium frames.
-   */
-  private void grantLocalFrames() {
+  private boolean isMediumFrame(int frameBytes) {
+    return frameBytes <= limitBytes / MEDIUM_FRAME_DIVISOR;
+  }
+
+  /** Lets waiting frames for which {@code isEligible} holds use the bytes of medium frames. */
+  private void grantMediumBytes(BiPredicate<NettyConnection, Integer> isEligible) {
     for (NettyConnection connection : List.copyOf(waitingFrames.keySet())) {
       // Resuming an earlier connection can close it, which grants frames too.
       Integer frameBytes = waitingFrames.get(connection);
       if (frameBytes != null
-          && connection.isPeerInLocalSite()
+          && isEligible.test(connection, frameBytes)
           && tryReserveMediumBytes(connection, frameBytes)) {
         waitingFrames.remove(connection);
         connection.setWaitsForMemory(false);

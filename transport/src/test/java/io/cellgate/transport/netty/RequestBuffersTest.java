@@ -172,6 +172,25 @@ class RequestBuffersTest {
   }
 
   @Test
+  void waitingMediumRequestContinuesWhenALocalRequestEnds() throws Exception {
+    NettyConnection slow = openConnection("remote");
+    NettyConnection local = openConnection("local");
+    NettyConnection medium = openConnection("remote");
+    startReservedFrame(slow, (NettyConnection) accepted.take(), LIMIT_BYTES);
+    startReservedFrame(local, (NettyConnection) accepted.take(), LIMIT_BYTES / 2 - 1000);
+    NettyConnection mediumServer = (NettyConnection) accepted.take();
+    sendHeader(medium, MEDIUM_FRAME_BYTES);
+    while (mediumServer.getChannel().config().isAutoRead()) {
+      Thread.sleep(1);
+    }
+
+    loop.execute(local::close);
+
+    assertThat(requestSizes.take()).isEqualTo(CLOSED);
+    assertThat(loop.callAndWait(() -> mediumServer.getInboundBuffers().hasReservation(mediumServer))).isTrue();
+  }
+
+  @Test
   void requestsAboveTheLimitArriveOneAtATime() throws Exception {
     List<Connection> clients = new ArrayList<>();
     for (String id : List.of("local", "remote", "local")) {
@@ -264,6 +283,20 @@ class RequestBuffersTest {
 
     assertThat(replySizes.poll(2 * Connection.LIVENESS_TIMEOUT_NANOS, NANOSECONDS))
         .isEqualTo(frameBytes);
+  }
+
+  /** Sends only a header. Keepalives count as bytes of its frame, so that does not time out. */
+  private void sendHeader(NettyConnection sender, int frameBytes) {
+    byte[] header = new ByteWriter().writeInt(frameBytes).toByteArray();
+    var _ = loop.callAndWait(() -> sender.getChannel().writeAndFlush(Unpooled.wrappedBuffer(header)));
+  }
+
+  private void startReservedFrame(NettyConnection sender, NettyConnection receiver, int frameBytes)
+      throws InterruptedException {
+    sendHeader(sender, frameBytes);
+    while (!receiver.getInboundBuffers().hasReservation(receiver)) {
+      Thread.sleep(1);
+    }
   }
 
   private NettyConnection openConnection(String id) throws InterruptedException {
