@@ -9,4 +9,7 @@ An application that caught this 9007 got 1213 from its next read, so the retry l
 
 **Fix.** That refusal repeats 9007, as it repeats 9004 after an unknown outcome.
 
+A second tester found two gaps in that first version. A repeated `START TRANSACTION` that failed again brought the 1213 back; it now gets 9007 again.
+After `SET autocommit = 0` writes succeeded, and their `COMMIT` got 9007 although it committed nothing; they are now refused.
+
 **Cost.** `COMMIT` does not end it; `ROLLBACK` or `BEGIN` does.

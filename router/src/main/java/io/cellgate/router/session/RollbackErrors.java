@@ -55,6 +55,9 @@ final class RollbackErrors {
   /** Whether the running statement has tried to commit, explicitly or implicitly. */
   private boolean hasAttemptedCommit;
 
+  /** Whether the running statement follows a BEGIN that committed and then failed. */
+  private boolean followsFailureAfterCommit;
+
   RollbackErrors(SessionState state) {
     this.state = state;
   }
@@ -68,6 +71,7 @@ final class RollbackErrors {
   void beginStatement() {
     lastRollback = null;
     hasAttemptedCommit = false;
+    followsFailureAfterCommit = hasFailedAfterCommit();
   }
 
   void recordCommitAttempt() {
@@ -93,7 +97,7 @@ final class RollbackErrors {
    */
   DatabaseException reportFailure(DatabaseException error, @Nullable Statement statement) {
     TransactionState transaction = state.transaction;
-    boolean isCommitted = hasUnreportedCommit;
+    boolean isCommitted = hasUnreportedCommit || (followsFailureAfterCommit && opensTransaction(statement));
     hasUnreportedCommit = false;
     boolean wasOpen = transaction.isOpen();
     boolean keepsTransaction =
@@ -178,7 +182,7 @@ final class RollbackErrors {
    * alone, and the result of a read can make the client queue a write behind its ROLLBACK.
    */
   void checkTableAccess() {
-    if (isResumed || state.getSettings().isAutocommit) {
+    if (isResumed || state.getSettings().isAutocommit || hasFailedAfterCommit()) {
       checkCommit();
     }
   }
@@ -195,7 +199,7 @@ final class RollbackErrors {
       return;
     }
     // 1213 would invite a retry of the transaction that may have committed.
-    if (unacknowledgedRollback.hasCode(ClusterError.FAILED_AFTER_COMMIT)) {
+    if (hasFailedAfterCommit()) {
       throw ClusterError.FAILED_AFTER_COMMIT.toException(
           "The previous transaction was committed, but the next did not begin; send BEGIN or ROLLBACK");
     }
@@ -223,6 +227,11 @@ final class RollbackErrors {
                   statement, (String) state.getSessionValue(SessionValue.DATABASE))
               || !CatalogChecks.dependsOnCatalog(statement);
     };
+  }
+
+  private boolean hasFailedAfterCommit() {
+    return unacknowledgedRollback != null
+        && unacknowledgedRollback.hasCode(ClusterError.FAILED_AFTER_COMMIT);
   }
 
   private static boolean opensTransaction(@Nullable Statement statement) {

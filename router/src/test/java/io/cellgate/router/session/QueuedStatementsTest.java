@@ -128,6 +128,9 @@ class QueuedStatementsTest extends SessionFixture {
     cluster.longSnapshotFailure = ClusterError.OVERLOADED;
     assertFails(connection, "START TRANSACTION WITH CONSISTENT SNAPSHOT", 9007);
     assertFails(connection, TOTAL, 9007);
+    assertFails(connection, "START TRANSACTION WITH CONSISTENT SNAPSHOT", 9007);
+    assertFails(connection, INCREMENT, 9007);
+    execute(connection, "SET autocommit = 0");
     assertFails(connection, INCREMENT, 9007);
     assertFails(connection, "COMMIT", 9007);
     execute(connection, "ROLLBACK");
