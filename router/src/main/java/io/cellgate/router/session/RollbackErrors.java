@@ -97,7 +97,8 @@ final class RollbackErrors {
    */
   DatabaseException reportFailure(DatabaseException error, @Nullable Statement statement) {
     TransactionState transaction = state.transaction;
-    boolean isCommitted = hasUnreportedCommit || (followsFailureAfterCommit && opensTransaction(statement));
+    boolean isCommitted =
+        hasUnreportedCommit || (followsFailureAfterCommit && opensTransaction(statement));
     hasUnreportedCommit = false;
     boolean wasOpen = transaction.isOpen();
     boolean keepsTransaction =

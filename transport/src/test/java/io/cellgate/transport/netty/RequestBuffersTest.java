@@ -187,7 +187,9 @@ class RequestBuffersTest {
     loop.execute(local::close);
 
     assertThat(requestSizes.take()).isEqualTo(CLOSED);
-    assertThat(loop.callAndWait(() -> mediumServer.getInboundBuffers().hasReservation(mediumServer))).isTrue();
+    assertThat(
+            loop.callAndWait(() -> mediumServer.getInboundBuffers().hasReservation(mediumServer)))
+        .isTrue();
   }
 
   @Test
@@ -288,7 +290,8 @@ class RequestBuffersTest {
   /** Sends only a header. Keepalives count as bytes of its frame, so that does not time out. */
   private void sendHeader(NettyConnection sender, int frameBytes) {
     byte[] header = new ByteWriter().writeInt(frameBytes).toByteArray();
-    var _ = loop.callAndWait(() -> sender.getChannel().writeAndFlush(Unpooled.wrappedBuffer(header)));
+    var _ =
+        loop.callAndWait(() -> sender.getChannel().writeAndFlush(Unpooled.wrappedBuffer(header)));
   }
 
   private void startReservedFrame(NettyConnection sender, NettyConnection receiver, int frameBytes)
