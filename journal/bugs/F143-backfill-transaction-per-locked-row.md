@@ -1,6 +1,6 @@
 # F143: CREATE INDEX beside a locking scan opens a transaction for each row
 
-Verdict: fixed. Test: `IndexBuildTest.splitBatchKeepsOneTransactionOpenUnderRangeLock`
+Verdict: fixed. Test: `IndexBuildTest.boundsWaitingTransactionsOfAllShardsUnderRangeLock`
 
 Found by a model tester of the core, on fa36eac2. With 256 shards and an open transaction that had locked all 1,075,200 rows, `CREATE INDEX` made a router with `-Xmx512m`
 stop answering in 2 of 2 runs; one ended with `OutOfMemoryError`.
@@ -8,8 +8,8 @@ stop answering in 2 of 2 runs; one ended with `OutOfMemoryError`.
 Cause: `IndexBackfill` splits a batch that meets a lock ([catalog.md](../catalog.md)), and started all parts at once. Under a range lock, that is one waiting transaction
 for each key of a page: 1,024 per shard.
 
-Fix: the parts of a batch run in sequence, so a shard has at most four writing transactions and one key scan. As before, only single rows queue for a lock.
-Without the fix, the test counts 2,048 waiting transactions on two shards. No other fix was tried.
-In one rerun of the 256-shard case, the build succeeded with no election and no client error; the heap of the router was 40 MiB afterwards.
+Fix: once a build has 4,096 open transactions, the parts of a batch run in sequence, which adds at most four writing transactions and one key scan per shard.
+As before, only single rows queue for a lock.
 
-Cost, by reading: a batch with one locked row takes 33 sequential transactions, where it took three rounds of concurrent ones. A batch that meets no lock is unchanged.
+Failed attempt: 288d54af always ran the parts in sequence, and caused [F157](F157-index-build-starves-beside-range-locks.md). That file has the rerun of the
+256-shard case and the cost.

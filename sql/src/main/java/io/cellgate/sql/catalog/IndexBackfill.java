@@ -30,6 +30,12 @@ final class IndexBackfill {
 
   private static final int SPLIT_FACTOR = 16;
 
+  /**
+   * With this many open transactions on all shards together, the parts of a split batch run in
+   * sequence. Under a range lock, one transaction per listed row would exhaust the heap.
+   */
+  private static final int OPEN_TRANSACTION_THRESHOLD = 4096;
+
   /** A transaction that meets an ALTER TABLE runs again, with the new definition. */
   private static final List<ClusterError> TRANSIENT_ERRORS =
       Stream.concat(DdlExecutor.TRANSIENT_ERRORS.stream(), Stream.of(ClusterError.SCHEMA_CHANGED))
@@ -43,6 +49,7 @@ final class IndexBackfill {
   private final long startPosition;
   private final Callback<Long> callback;
   private int runningShardCount;
+  private int openTransactionCount;
   private long highestPosition;
   private @Nullable DatabaseException failure;
 
@@ -88,8 +95,8 @@ final class IndexBackfill {
     }
 
     /**
-     * Indexes {@code parts} in sequence. Under a range lock every part is split, so concurrent
-     * parts would open one transaction per row.
+     * Indexes {@code parts} concurrently, up to {@link #OPEN_TRANSACTION_THRESHOLD}. Between two
+     * consecutive range locks, only the rows that are already queued get indexed.
      */
     private void indexParts(List<List<byte[]>> parts) {
       if (parts.isEmpty()) {
@@ -97,21 +104,27 @@ final class IndexBackfill {
       }
       List<byte[]> keys = parts.getFirst();
       List<List<byte[]>> laterParts = parts.subList(1, parts.size());
+      boolean isConcurrent = openTransactionCount < OPEN_TRANSACTION_THRESHOLD;
+      List<List<byte[]>> deferredParts = isConcurrent ? List.of() : laterParts;
       int splitSize = Math.ceilDiv(keys.size(), SPLIT_FACTOR);
       runProgram(
           BackfillPrograms.createWriteRequest(shard, build, keys),
-          _ -> indexParts(laterParts),
+          _ -> indexParts(deferredParts),
           keys.size() == 1
               ? null
               : () ->
                   indexParts(
-                      Stream.concat(splitKeys(keys, splitSize), laterParts.stream()).toList()));
+                      Stream.concat(splitKeys(keys, splitSize), deferredParts.stream()).toList()));
+      if (isConcurrent) {
+        indexParts(laterParts);
+      }
     }
 
     /** With {@code onLocked} the program does not queue for a lock: that runs instead. */
     private void runProgram(
         ShardRequest request, Consumer<byte[]> acceptOutput, @Nullable Runnable onLocked) {
       pendingCount++;
+      openTransactionCount++;
       operation.<byte[]>runTransaction(
           startPosition,
           onLocked == null ? Sessions.LOCK_WAIT_TIMEOUT_NANOS : BATCH_LOCK_WAIT_TIMEOUT_NANOS,
@@ -128,10 +141,12 @@ final class IndexBackfill {
                       attempt::onFailure)),
           Callback.of(
               output -> {
+                openTransactionCount--;
                 acceptOutput.accept(output);
                 finishStep();
               },
               error -> {
+                openTransactionCount--;
                 if (onLocked != null && error.hasCode(ClusterError.LOCK_WAIT_TIMEOUT)) {
                   onLocked.run();
                 } else if (failure == null) {

@@ -37,16 +37,20 @@ import org.junit.jupiter.params.provider.ValueSource;
 class IndexBuildTest {
   private static final int ROW_COUNT = 3000;
 
-  private final TestDatabase database = new TestDatabase(2, PageLimits.ON_REPLICAS);
+  private TestDatabase database = new TestDatabase(2, PageLimits.ON_REPLICAS);
   private final TestLoop builderLoop = new TestLoop();
   private final CompletableFuture<Long> outcome = new CompletableFuture<>();
 
   @BeforeEach
   void createRows() {
+    createTable(ROW_COUNT, 8);
+  }
+
+  private void createTable(int rowCount, int tenantCount) {
     database.run("CREATE TABLE t (tenant INT, id INT, code INT, PRIMARY KEY (tenant, id))");
     database.run(
-        IntStream.range(0, ROW_COUNT)
-            .mapToObj(id -> "(%d, %d, %d)".formatted(id % 8, id, id))
+        IntStream.range(0, rowCount)
+            .mapToObj(id -> "(%d, %d, %d)".formatted(id % tenantCount, id, id))
             .collect(Collectors.joining(",", "INSERT INTO t VALUES ", "")));
   }
 
@@ -408,23 +412,38 @@ class IndexBuildTest {
     assertThat(getIndexStates()).isEmpty();
   }
 
+  /** A row that is not queued when a range lock is released waits for the next writer too. */
   @Test
-  void splitBatchKeepsOneTransactionOpenUnderRangeLock() {
+  void queuesWholePageOfEachShardUnderRangeLock() {
+    assertThat(countWaitersOfBuildUnderRangeLock()).isEqualTo(2 * 1024);
+  }
+
+  @Test
+  void boundsWaitingTransactionsOfAllShardsUnderRangeLock() {
+    int shardCount = 16;
+    database = new TestDatabase(shardCount, PageLimits.ON_REPLICAS);
+    createTable(shardCount * 1024, 1024);
+
+    assertThat(countWaitersOfBuildUnderRangeLock()).isBetween(4096, 4096 + 4 * shardCount);
+  }
+
+  /** Completes a build, and returns how many transactions were waiting at the lock release. */
+  private int countWaitersOfBuildUnderRangeLock() {
     CompletableFuture<Void> lockRelease = new CompletableFuture<>();
     startDdl(createClusterWithLockedRows(lockRelease), "CREATE INDEX i ON t (code)");
-    for (int taskCount = 0; taskCount < 10_000; taskCount++) {
+    for (int taskCount = 0; taskCount < 100_000; taskCount++) {
       database.loop.runNextTask();
       builderLoop.runNextTask();
     }
     assertThat(outcome).isNotDone();
-    int maxBatchCount = ROW_COUNT / 256 + database.cluster.getShardCount();
-    assertThat(lockRelease.getNumberOfDependents()).isBetween(1, maxBatchCount);
+    int waiterCount = lockRelease.getNumberOfDependents();
 
     lockRelease.complete(null);
     finishDdl();
 
     assertThat(getIndexStates()).containsExactly("i readable");
     database.assertStorageIsConsistent();
+    return waiterCount;
   }
 
   /** Until {@code lockRelease}, backfill writes wait, or fail if their timeout is below 1 s. */
