@@ -154,7 +154,7 @@ final class InsertIds {
     Set<Long> generatedIds = generatedRows.stream().mapToObj(this::getId).collect(toSet());
     int[] skipped =
         IntStream.range(0, rows.size())
-            .filter(index -> precedesGeneratedIds(index) && !storesId(outcome, index))
+            .filter(index -> precedesGeneratedIds(index) && !raisesNextId(outcome, index))
             .filter(index -> !generatedIds.contains(getExplicitId(index)))
             .toArray();
     if (Arrays.stream(skipped)
@@ -194,7 +194,7 @@ final class InsertIds {
         unusedIds.add(getId(index));
         changed |= isUsed && unusedIds.size() > 1;
         rows.get(index)[column] = isUsed ? unusedIds.removeFirst() : unusedIds.getFirst();
-      } else if (storesId(outcome, index)) {
+      } else if (outcome.isInserted(index)) {
         long explicitId = getExplicitId(index);
         unusedIds.removeIf(id -> id <= explicitId);
       }
@@ -256,6 +256,16 @@ final class InsertIds {
         && skippedRows.isEmpty()
         && generatedRows.nextSetBit(index) > index
         && getExplicitId(index) > 0;
+  }
+
+  /**
+   * Returns whether the explicit value at {@code index} raises the statement's next generated one.
+   * In MySQL, a value that an update stored does so only before the first generated value.
+   */
+  private boolean raisesNextId(InsertOutcome outcome, int index) {
+    return index < generatedRows.nextSetBit(0)
+        ? storesId(outcome, index)
+        : outcome.isInserted(index);
   }
 
   private boolean storesId(InsertOutcome outcome, int index) {

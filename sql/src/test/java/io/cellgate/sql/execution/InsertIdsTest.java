@@ -1,6 +1,7 @@
 package io.cellgate.sql.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cellgate.core.runtime.Callback;
@@ -32,10 +33,29 @@ class InsertIdsTest {
       value = {
         "(4, 1), (NULL, 2); VALUES(id); 4 5 3",
         "(11, 1), (NULL, 8); VALUES(id); 11 2 3 12",
-        "(NULL, 1), (4, 2), (NULL, 3); IF(buyer = 1, id, VALUES(id)); 1 4 5"
+        "(7, 1), (NULL, 8), (20, 2), (NULL, 9); VALUES(id); 7 20 3 8 9"
       })
   void generatedIdExceedsExplicitIdStoredByUpdate(String rows, String newId, String expectedIds) {
     database.run("INSERT INTO t VALUES " + rows + " ON DUPLICATE KEY UPDATE id = " + newId);
+
+    assertThat(database.run("SELECT id FROM t ORDER BY buyer"))
+        .containsExactly(expectedIds.split(" "));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "(NULL, 4), (10, 3), (NULL, 5), (11, 6); VALUES(id); 1 2 10 4 5 11",
+        "(NULL, 4), (10, 3), (NULL, 5); VALUES(id); 1 2 10 4 5",
+        "(NULL, 1), (4, 2), (8, 2), (NULL, 3); IF(buyer = 1, id, VALUES(id)); 1 8 4"
+      })
+  void explicitIdStoredByUpdateDoesNotAdvanceInterval(
+      String rows, String newId, String expectedIds) {
+    recreateTableWithTenantKey();
+
+    database.run(
+        "INSERT INTO t (id, buyer) VALUES " + rows + " ON DUPLICATE KEY UPDATE id = " + newId);
 
     assertThat(database.run("SELECT id FROM t ORDER BY buyer"))
         .containsExactly(expectedIds.split(" "));
@@ -91,6 +111,40 @@ class InsertIdsTest {
 
     assertThat(allocateId(new AutoIncrementAllocator(database.catalogCache)))
         .isLessThan(2147483000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F151: an id that only an earlier run of the statement locked is released",
+      withExceptions = AssertionError.class)
+  void lockedLowIdIsNotReleased() {
+    recreateTableWithTenantKey();
+
+    // The second run locks ids 5 and 6, and the third stores 4 and 5.
+    database.run(
+        "INSERT IGNORE INTO t (id, buyer) VALUES (2000000000, 1), (NULL, 2), (NULL, 10), (NULL, 11)",
+        database.beginTransaction());
+
+    assertThat(allocateId(database.getAllocator())).isGreaterThan(6);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F151: the column's maximum is claimed before its row is known to be skipped",
+      withExceptions = AssertionError.class)
+  void ignoredMaximumIdBeforeGeneratedIdDoesNotExhaustIds() {
+    assertThatCode(() -> database.run("INSERT IGNORE INTO t VALUES (2147483647, 1), (NULL, 10)"))
+        .doesNotThrowAnyException();
+
+    assertThat(allocateId(database.getAllocator())).isLessThan(Integer.MAX_VALUE);
+  }
+
+  /** All rows share a shard key, so equal ids conflict. */
+  private void recreateTableWithTenantKey() {
+    database.run("DROP TABLE t");
+    database.run(
+        "CREATE TABLE t (tenant INT DEFAULT 1, id INT AUTO_INCREMENT, buyer INT, PRIMARY KEY (id, tenant), UNIQUE KEY (tenant, buyer)) PARTITION BY KEY (tenant)");
+    database.run("INSERT INTO t (buyer) VALUES (1), (2), (3)");
   }
 
   private long allocateId(AutoIncrementAllocator allocator) {
