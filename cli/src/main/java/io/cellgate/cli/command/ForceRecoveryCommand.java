@@ -171,6 +171,7 @@ final class ForceRecoveryCommand extends ClusterSubcommand {
     output.print(
         """
         If the node with the newest log was restored from the wrong backup, stop it, move its data directory away, and start it.
+        Do the same if it missed the most recent forced recovery: the newest log has the highest term, but not always the most recent writes.
         To keep that log instead, empty the other named replicas; see "A shard has no quorum" in docs/site-loss-runbook.md.
         Then repeat the command if a shard still has no primary.
         """);

@@ -67,11 +67,15 @@ record RecoveryPlan(int shard, List<Replica> running) {
         .toList();
   }
 
-  /** An unverified source may have its later epoch from a backup of an abandoned history. */
+  /**
+   * Only epoch 0 is known to precede the epoch of {@code source}: of two forced recoveries, the
+   * later can have the lower epoch. An unverified {@code source} may have its epoch from a backup
+   * of an abandoned history.
+   */
   private static boolean isSuperseded(Replica replica, Replica source) {
     return getLog(source).verified()
-        && RecoveryEpoch.fromTerm(getLog(source).lastTerm())
-            > RecoveryEpoch.fromTerm(getLog(replica).lastTerm());
+        && RecoveryEpoch.fromTerm(getLog(source).lastTerm()) > 0
+        && RecoveryEpoch.fromTerm(getLog(replica).lastTerm()) == 0;
   }
 
   private static EntryId getLastEntry(Replica replica) {

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 
 class RecoveryPlanTest {
   private static final long RECOVERED_TERM = 1L << 30;
+  private static final long LOWER_RECOVERED_TERM = 1L << 20;
   private static final String CONFLICT_NOTE = "no primary: a-1 " + HistoryNotes.OTHER_HISTORY;
 
   private final Replica older = createReplica("a-1", 3, 900, true, "");
@@ -37,6 +38,26 @@ class RecoveryPlanTest {
     RecoveryPlan plan = createPlan(RECOVERED_TERM, true, CONFLICT_NOTE);
     assertThat(plan.findUnconfirmedReplicas()).isEmpty();
     assertThat(plan.findSupersededReplicas()).containsExactly(older);
+  }
+
+  @Test
+  void historyInALowerRecoveryEpochConflictsWithAVerifiedSource() {
+    Replica source = createReplica("a-0", RECOVERED_TERM, 50, true, CONFLICT_NOTE);
+    for (boolean isVerified : List.of(true, false)) {
+      Replica recovered = createReplica("a-1", LOWER_RECOVERED_TERM, 900, isVerified, "");
+      RecoveryPlan plan = new RecoveryPlan(0, List.of(recovered, source, empty));
+      assertThat(plan.findSupersededReplicas()).isEmpty();
+      assertThat(plan.findConflictingReplicas()).containsExactly(recovered);
+    }
+  }
+
+  @Test
+  void logInALowerRecoveryEpochIsConfirmedIfTheSourceHasItsCommits() {
+    String note = HistoryNotes.formatContainedReplicas(List.of("a-1"));
+    Replica source = createReplica("a-0", RECOVERED_TERM, 50, true, note);
+    Replica lagging = createReplica("a-1", LOWER_RECOVERED_TERM, 40, true, "");
+    RecoveryPlan plan = new RecoveryPlan(0, List.of(lagging, source, empty));
+    assertThat(plan.findUnconfirmedReplicas()).isEmpty();
   }
 
   private RecoveryPlan createPlan(long sourceTerm, boolean isVerified, String note) {
