@@ -14,3 +14,5 @@ After a restart without a restore, the replicas start verified and serve the cut
 **What that cannot cover.** A restored replica that is verified and then restarts again while the cut is still in its history, and three machines that are reverted with their memory. Both need the trigger of L2.
 
 **Cost.** After a reboot, a rebuild or `cluster down`, a replica refuses such cuts too. The router asks the other replicas, or raises a cut that is not fixed yet.
+
+**Later finds.** This fix caused F158. It missed two siblings, [F159](F159-cache-spans-restore.md) and [F160](F160-snapshot-spans-restore.md).

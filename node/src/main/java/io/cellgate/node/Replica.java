@@ -125,7 +125,8 @@ public final class Replica {
             node.programs(),
             node.primaryQueue(),
             limits,
-            node.counters());
+            node.counters(),
+            log.isVerified());
     RetainedSnapshots retainedSnapshots = new RetainedSnapshots(context, engine);
     this.reads = new ReadService(context, node.readQueue(), retainedSnapshots);
     this.snapshotReads =

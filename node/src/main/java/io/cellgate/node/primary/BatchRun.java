@@ -212,6 +212,17 @@ final class BatchRun {
       snapshot = context.state().getClosedPosition();
       return true;
     }
+    if (!request.works().isEmpty() && mayPrecedeRestore()) {
+      term.abort(
+          transaction,
+          new Reply.Failed(
+              ClusterError.CONFLICT,
+              "Rolled back: the primary of shard "
+                  + context.spec().shard()
+                  + " failed or moved, and the new one started after the transaction's snapshot;"
+                  + " try restarting transaction"));
+      return false;
+    }
     TransactionView view = new TransactionView(context, term, transaction);
     List<Page> pages = new ArrayList<>(request.works().size());
     DatabaseException error = null;
@@ -235,6 +246,12 @@ final class BatchRun {
       completeBatch(view, pages, error);
     }
     return false;
+  }
+
+  /** Returns whether an earlier statement may have read the snapshot from an abandoned history. */
+  private boolean mayPrecedeRestore() {
+    return request.statement().snapshotBatch() < request.statement().firstBatch()
+        && snapshot < context.getStartFloor();
   }
 
   private void completePart(SplitPage parts, TransactionView view, Page part) {

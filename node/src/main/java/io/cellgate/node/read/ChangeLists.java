@@ -18,11 +18,15 @@ final class ChangeLists {
    * Lists the changes of the entries above {@code knownPosition}, up to the closed position, or to
    * a PREPARE whose keys are too many to list. A RESOLVE is a later entry, so a later list has its
    * changes even if they commit at or below this list's end.
+   *
+   * @param startFloor a lower {@code knownPosition} may belong to a history that a restore has
+   *     abandoned, so its list is incomplete
    */
   static Reply.Changes listChanges(
       ShardState state,
       NodeLimits.KeyLists limits,
       long knownPosition,
+      long startFloor,
       long freshnessFloor,
       long recoveryEpoch) {
     long end = state.getClosedPosition();
@@ -38,7 +42,7 @@ final class ChangeLists {
     }
     List<Version> versions =
         state.getVersions().findVersionsAbove(knownPosition, limits.maxChanges());
-    if (versions == null || knownPosition < state.getLastSealPosition()) {
+    if (versions == null || knownPosition < Math.max(startFloor, state.getLastSealPosition())) {
       return new Reply.Changes(false, end, freshnessFloor, recoveryEpoch, List.of(), inDoubt);
     }
     List<KeyChange> changes = new ArrayList<>(versions.size());

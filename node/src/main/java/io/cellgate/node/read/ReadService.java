@@ -90,7 +90,6 @@ public final class ReadService {
   private final LongAdder readsServed;
   private final LongAdder readsWaited;
   private final LongAdder freshnessRefusals;
-  private final boolean startedVerified;
   private long servedCount;
   private long lastSequence;
 
@@ -103,7 +102,6 @@ public final class ReadService {
     this.readsServed = context.counters().getCounter("node_reads_served_total");
     this.readsWaited = context.counters().getCounter("node_reads_waited_total");
     this.freshnessRefusals = context.counters().getCounter("node_reads_refused_not_fresh_total");
-    this.startedVerified = context.log().isVerified();
   }
 
   public void submit(Call call, Request.AtCut request) {
@@ -258,15 +256,10 @@ public final class ReadService {
     return proofFloor == FreshnessProofs.NO_PROOF ? proofFloor : Math.max(proofFloor, historyFloor);
   }
 
-  /**
-   * Returns the lowest cut that no earlier process can have served from another history. A replica
-   * that started unverified may have been restored with its whole shard, and lack writes of that
-   * cut.
-   */
   private long getStartFloor(Request.AtCut request) {
     boolean readsRows =
         request instanceof Request.Read || request instanceof Request.RetainSnapshot;
-    return readsRows && !startedVerified ? context.clock().getStartPosition() : 0;
+    return readsRows ? context.getStartFloor() : 0;
   }
 
   private void executeRequest(Call call, Request.AtCut request, long floor) {
@@ -301,6 +294,7 @@ public final class ReadService {
                   state,
                   context.limits().keyLists(),
                   changes.knownPosition(),
+                  context.getStartFloor(),
                   floor,
                   getRecoveryEpoch()));
       case Request.GetOutcome lookup ->

@@ -21,4 +21,14 @@ public record NodeContext(
     ProgramRunner programs,
     SliceQueue primaryQueue,
     NodeLimits limits,
-    Counters counters) {}
+    Counters counters,
+    boolean startedVerified) {
+  /**
+   * Returns the lowest cut that no earlier process can have served from another history. A replica
+   * that started unverified may have been restored with its whole shard, and lack writes of that
+   * cut.
+   */
+  public long getStartFloor() {
+    return startedVerified ? 0 : clock.getStartPosition();
+  }
+}

@@ -3,9 +3,12 @@ package io.cellgate.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.shard.Cluster;
+import io.cellgate.core.shard.IsolationLevel;
 import io.cellgate.simulation.cluster.DataDirectory;
+import io.cellgate.simulation.cluster.HostedReplica;
 import io.cellgate.simulation.cluster.Member;
 import io.cellgate.simulation.cluster.SimulatedNode;
+import io.cellgate.simulation.workload.CounterProgram.Action;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.Request.ReadOptions;
@@ -29,18 +32,9 @@ final class RestoredShardScenarioTest extends Scenario {
 
   @Test
   void restoredReplicasRefuseACutThatPrecedesTheirStart() {
-    List<SimulatedNode> nodes = cluster.getNodes(0);
-    List<DataDirectory> backups =
-        nodes.stream().map(node -> node.getData().createBackup()).toList();
+    List<DataDirectory> backups = createBackups();
     long position = run("a", planWrite(X)).getPosition();
-    runForMillis(100);
-    nodes.forEach(Member::crash);
-    for (int index = 0; index < nodes.size(); index++) {
-      nodes.get(index).replaceData(backups.get(index));
-    }
-    cluster.getPrimaryCheck(0).expireCommits();
-    nodes.forEach(Member::start);
-    runForMillis(3000);
+    restoreNodes(backups);
 
     assertThat(readAllReplicas(position, Cluster.MAX_STALENESS_NANOS))
         .hasOnlyElementsOfType(Reply.TooOld.class);
@@ -57,13 +51,99 @@ final class RestoredShardScenarioTest extends Scenario {
   @Test
   void replicasThatRestartVerifiedServeACutThatPrecedesTheirStart() {
     long position = run("a", planWrite(X)).getPosition();
+    restartNodes();
+
+    assertThat(readAllReplicas(position, Cluster.MAX_STALENESS_NANOS))
+        .hasOnlyElementsOfType(Reply.Rows.class);
+  }
+
+  @Test
+  void changeListIsIncompleteIfItSpansARestore() {
+    List<DataDirectory> backups = createBackups();
+    long position = run("a", planWrite(X)).getPosition();
+    restoreNodes(backups);
+
+    for (HostedReplica replica : cluster.getReplicas(0)) {
+      Reply.Changes changes = fetchChanges(replica, position);
+      assertThat(changes.isComplete()).isFalse();
+      assertThat(fetchChanges(replica, changes.end()).isComplete()).isTrue();
+    }
+  }
+
+  @Test
+  void changeListIsCompleteIfItSpansAVerifiedRestart() {
+    long position = run("a", planWrite(X)).getPosition();
+    restartNodes();
+
+    assertThat(cluster.getReplicas(0))
+        .allMatch(replica -> fetchChanges(replica, position).isComplete());
+  }
+
+  @Test
+  void restoredPrimaryRollsBackOnlyTransactionsWhoseSnapshotPrecedesItsStart() {
+    List<DataDirectory> backups = createBackups();
+    ScriptedTransaction reader = beginReaderAfterIncrement();
+    restoreNodes(backups);
+
+    assertThat(reader.run(Action.SUM, 0, 0)).isEqualTo("error 1213");
+    reader.close();
+    ScriptedTransaction newReader = beginTransaction();
+    assertThat(newReader.run(Action.SUM, 0, 1)).isEqualTo("1");
+    assertThat(newReader.run(Action.SUM, 0, 0)).isEqualTo("0");
+    assertThat(newReader.commit()).isEqualTo(ScriptedTransaction.COMMITTED);
+  }
+
+  @Test
+  void primaryThatRestartsVerifiedServesASnapshotThatPrecedesItsStart() {
+    ScriptedTransaction reader = beginReaderAfterIncrement();
+    restartNodes();
+
+    assertThat(reader.run(Action.SUM, 0, 0)).isEqualTo("1");
+    assertThat(reader.commit()).isEqualTo(ScriptedTransaction.COMMITTED);
+  }
+
+  /** Increments a counter on both shards, and returns a transaction that has read it on shard 1. */
+  private ScriptedTransaction beginReaderAfterIncrement() {
+    ScriptedTransaction writer = beginTransaction();
+    assertThat(writer.run(Action.INCREMENT, 0, 0, 1)).isEqualTo("0");
+    assertThat(writer.commit()).isEqualTo(ScriptedTransaction.COMMITTED);
+    ScriptedTransaction reader = beginTransaction();
+    assertThat(reader.run(Action.SUM, 0, 1)).isEqualTo("1");
+    return reader;
+  }
+
+  private ScriptedTransaction beginTransaction() {
+    return new ScriptedTransaction(
+        simulation, getRouter("a").findGateway(), IsolationLevel.REPEATABLE_READ);
+  }
+
+  private List<DataDirectory> createBackups() {
+    return cluster.getNodes(0).stream().map(node -> node.getData().createBackup()).toList();
+  }
+
+  private void restoreNodes(List<DataDirectory> backups) {
+    List<SimulatedNode> nodes = cluster.getNodes(0);
+    runForMillis(100);
+    nodes.forEach(Member::crash);
+    for (int index = 0; index < nodes.size(); index++) {
+      nodes.get(index).replaceData(backups.get(index));
+    }
+    cluster.getPrimaryCheck(0).expireCommits();
+    nodes.forEach(Member::start);
+    runForMillis(3000);
+  }
+
+  private void restartNodes() {
     runForMillis(100);
     cluster.getNodes(0).forEach(Member::crash);
     cluster.getNodes(0).forEach(Member::start);
     runForMillis(3000);
+  }
 
-    assertThat(readAllReplicas(position, Cluster.MAX_STALENESS_NANOS))
-        .hasOnlyElementsOfType(Reply.Rows.class);
+  private Reply.Changes fetchChanges(HostedReplica replica, long knownPosition) {
+    ReadOptions options =
+        new ReadOptions(replica.findStatus().closedPosition(), ReadOptions.UNCHECKED, 0);
+    return (Reply.Changes) callDirectly(replica, new Request.GetChanges(options, knownPosition));
   }
 
   private List<Reply> readAllReplicas(long position, long maxStalenessNanos) {
