@@ -48,7 +48,7 @@ final class CutRetention {
     lease = current;
     ReplyCollector.collect(
         client.getShardCount(),
-        (shard, onReply) -> current.retain(shard, target, onReply),
+        (shard, onReply) -> current.retain(shard, target, /* isCutFixed= */ false, onReply),
         onReplies);
   }
 
@@ -147,7 +147,10 @@ final class CutRetention {
       int retainedShard = shard;
       getLease()
           .retain(
-              shard, target, reply -> checked.set(retainedShard, reply instanceof Reply.Reached));
+              shard,
+              target,
+              /* isCutFixed= */ true,
+              reply -> checked.set(retainedShard, reply instanceof Reply.Reached));
     }
   }
 

@@ -110,8 +110,10 @@ public final class ReplicaCall {
 
   /**
    * Starts a call whose request leaves state on each replica that it reaches, even after the end.
+   * If {@code newIsCutFixed}, it fails over like {@link #startAtFixedCut}.
    */
-  void startWithLateListener(Listener newLateListener) {
+  void startWithLateListener(boolean newIsCutFixed, Listener newLateListener) {
+    isCutFixed = newIsCutFixed;
     lateListener = newLateListener;
     start();
   }

@@ -65,11 +65,16 @@ final class SnapshotLease {
     this.renewal = client.getLoop().schedule(LEASE_NANOS / 6, this::renewLeases);
   }
 
-  /** Retains {@code shard} on one follower, and then on a replica in another site. */
-  void retain(int shard, ReplicaCall.Target target, Consumer<Reply> callback) {
+  /**
+   * Retains {@code shard} on one follower, and then on a replica in another site. Unless {@code
+   * isCutFixed}, {@code callback} gets the first {@link Reply.TooOld}, so that it can raise the
+   * cut.
+   */
+  void retain(int shard, ReplicaCall.Target target, boolean isCutFixed, Consumer<Reply> callback) {
     retainOnReplica(
         shard,
         target,
+        isCutFixed,
         client.getLinks(shard).getPrimaryMask(),
         (reply, replicaIndex) -> {
           if (reply instanceof Reply.Reached) {
@@ -122,11 +127,14 @@ final class SnapshotLease {
         shard,
         new ReplicaCall.Target(
             position, Request.ReadOptions.UNCHECKED, client.getLoop().nanoTime()),
+        /* isCutFixed= */ true,
         excludedMask,
         (reply, _) -> {
+          // TooOld can come from a restarted replica while those that have the cut are unusable.
+          boolean isRetryable = reply instanceof Reply.Failed || reply instanceof Reply.TooOld;
           if (reply instanceof Reply.Reached && !released) {
             onRetained.run();
-          } else if (reply instanceof Reply.Failed
+          } else if (isRetryable
               && client.getMonitor().getClock().getPosition() - position < MAX_RETRY_AGE_NANOS) {
             client
                 .getLoop()
@@ -138,7 +146,11 @@ final class SnapshotLease {
   }
 
   private void retainOnReplica(
-      int shard, ReplicaCall.Target target, int excludedMask, ReplicaCall.Listener listener) {
+      int shard,
+      ReplicaCall.Target target,
+      boolean isCutFixed,
+      int excludedMask,
+      ReplicaCall.Listener listener) {
     new ReplicaCall(
             client,
             shard,
@@ -149,7 +161,8 @@ final class SnapshotLease {
               recordHolder(shard, reply, replicaIndex);
               listener.onReply(reply, replicaIndex);
             })
-        .startWithLateListener((reply, replicaIndex) -> recordHolder(shard, reply, replicaIndex));
+        .startWithLateListener(
+            isCutFixed, (reply, replicaIndex) -> recordHolder(shard, reply, replicaIndex));
   }
 
   /** The loser of a hedged request holds the cut too, and must get its release. */
