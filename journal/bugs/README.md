@@ -3,7 +3,7 @@
 Model testers found these in 8202c94 and in its fixes. N is a bug with a reproduction on 8202c94. L, W, S, C, B and T come from older notes: lost data, wrong answers, security, crashes,
 broken promises and suspect tests. F is a later find of a tester, and X one that was made while fixing another.
 
-Of 329 files, 256 are fixed, 32 are open, 4 were not reproduced, and 37 break no promise.
+Of 337 files, 264 are fixed, 32 are open, 4 were not reproduced, and 37 break no promise.
 
 | Id | Bug | Verdict | Tests |
 |---|---|---|---|
@@ -272,6 +272,14 @@ Of 329 files, 256 are fixed, 32 are open, 4 were not reproduced, and 37 break no
 | [F151](F151-failed-insert-exhausts-its-routers-ids.md) | A failed INSERT in a transaction exhausts its router's ids | open | `InsertIdsTest` |
 | [F152](F152-rollback-reported-after-commit.md) | After a snapshot that failed with 9007, the next statement reports a rollback | fixed | `QueuedStatementsTest` |
 | [F153](F153-concurrent-nested-transaction.md) | A nested transaction that is not awaited commits after the ROLLBACK | open | `QueuedStatementsTest` |
+| [F154](F154-forced-recovery-refuses-converted-logs.md) | after an upgrade, force-recovery refuses intact logs of one history | fixed | `ConsensusTest` |
+| [F155](F155-medium-frame-waits-for-slow-site.md) | Small reads from a third site wait for a slow site | fixed | `RequestBuffersTest` |
+| [F156](F156-upsert-loses-a-row-after-an-updated-id.md) | An upsert loses a row after an update has stored an explicit id | fixed | `InsertIdsTest` |
+| [F157](F157-index-build-starves-beside-range-locks.md) | CREATE INDEX starves beside repeated range locks | fixed | `IndexBuildTest` |
+| [F158](F158-retention-does-not-fail-over.md) | A slow scan fails with 9001 after one replica starts unverified | fixed | `RetentionFailoverScenarioTest` |
+| [F159](F159-cache-spans-restore.md) | After a restore of all nodes, a router's cache serves abandoned rows | fixed | `RestoredShardScenarioTest` |
+| [F160](F160-snapshot-spans-restore.md) | A transaction on primaries reads two states across a restore of all nodes | fixed | `RestoredShardScenarioTest` |
+| [F161](F161-forced-recovery-empties-replicas-of-a-lower-epoch.md) | With recovery epochs out of order, force-recovery empties the current replicas | fixed | `RecoveryPlanTest` |
 | [X-commit](X-commit-damaged-index-is-omitted.md) | A dump or TRUNCATE during an index rebuild loses the index | fixed | `CatalogRepairTest` |
 | [X-commit](X-commit-duplicate-from-truncated-row.md) | An INSERT gets 1062 from a truncated row, and its transaction commits | fixed | `SchemaChangeScenarioTest` |
 | [X-export](X-export-old-checkpoint-is-unchecked.md) | A checkpoint of an earlier release resumes with a damaged MANIFEST | fixed | `RetainedSnapshotTest` |
@@ -350,14 +358,19 @@ C2, C3, C6 and C12 were seen on 711bf83, and no longer showed when a model teste
 Seen once, or by reading. None has been reproduced as a bug of its own. The leads that were tried have X files.
 
 **Could lose data or answer wrongly**
-- An open `READ ONLY` transaction returned restored rows with no error after a restore of all nodes, in one run. By reading, a long abandoned history could outrank a newer forced recovery.
-  In one run each, abandoned nodes within 55 s of a forced recovery, or beside two survivors, lost nothing.
+- By reading, one statement that spans a restore of all nodes is not covered by F160, and F161's exception still applies to a shard that was restored to a time before its first forced recovery.
+- 36 of 2,400 random upserts that mix explicit and generated ids differ from MySQL. In the seven that were read, an explicit id lay among those to be generated, and the router generated higher ones.
+- `LEFT JOIN ... AND line = ?` with `'2.5'` matched a row only in MySQL. `UNIX_TIMESTAMP(@s + INTERVAL 1 DAY)` lacks MySQL's `.000000`, and `COALESCE(dt, NULL + INTERVAL 1 DAY)` adds it.
+- In MySQL, `SHOW TABLES` appears to take the transaction's snapshot and to consume `SET TRANSACTION READ ONLY`; 6 of 600 random sessions differed after it.
 
 **Could crash, hang or refuse**
 - [node-allocations.md](../node-allocations.md) and [router-allocations.md](../router-allocations.md) list what is charged to no budget.
-- Two slow routers, or one request over 1/32 of the heap, can still hold a node's budget of arriving requests (F83). Many silent nodes could each hold a router's budget of replies for 2 s.
+- Two slow routers can still delay another site's large requests to a node (F83). Many silent nodes could each hold a router's budget of replies for 2 s.
 - With 51,000 transactions in doubt, two primaries used a core each and changed term. A quorum loss under 4,000 writers left only 3,068.
 - Writes of 50 kB waited 6 s beside larger ones on their shard.
+- One slow scan got 9001 after its first rows in a one-way partition. By reading, so does one whose shard's followers all started unverified after its cut (F158).
+- A running export appeared not to learn the address of a replaced node; `--resume` worked. Concurrent index builds each have their own bound on transactions (F157).
+- When abandoned nodes returned, running replicas became unverified, and `force-recovery` then refused, in one run.
 - One build of the startup cache failed with status 137 on a busy machine.
 
 **Checks of 9fd846e0.** Of seeds 1 to 100,000, 100,000 pass. All 133 mutants were caught. Of 103 reproductions, 100 pass; the others are N11, N40 and the slow statements of N57.
