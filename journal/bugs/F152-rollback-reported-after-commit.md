@@ -11,5 +11,6 @@ An application that caught this 9007 got 1213 from its next read, so the retry l
 
 A second tester found two gaps in that first version. A repeated `START TRANSACTION` that failed again brought the 1213 back; it now gets 9007 again.
 After `SET autocommit = 0` writes succeeded, and their `COMMIT` got 9007 although it committed nothing; they are now refused.
+With autocommit off from the start there is no refusal, so a repeated start gets its own 9002. That error is true of the new transaction; the manual says not to repeat the committed one.
 
 **Cost.** `COMMIT` does not end it; `ROLLBACK` or `BEGIN` does.

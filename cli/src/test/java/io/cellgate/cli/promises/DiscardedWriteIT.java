@@ -8,7 +8,8 @@ import io.cellgate.cli.harness.Waiting;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Arrays;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A router forgets what a forced recovery discards. */
 class DiscardedWriteIT {
@@ -17,10 +18,12 @@ class DiscardedWriteIT {
     "shard-0-a-0", "shard-0-a-1", "shard-0-b-0", "shard-0-b-1"
   };
 
-  @Test
-  void cachedPointReadDoesNotOutliveAForcedRecovery() throws Exception {
+  /** Site a reads from rebuilt replicas. Site c reads from the survivor, which starts verified. */
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "c"})
+  void cachedPointReadDoesNotOutliveAForcedRecovery(String site) throws Exception {
     try (TestCluster cluster = TestCluster.start(1);
-        Connection connection = cluster.connect("a", cluster.createDatabase())) {
+        Connection connection = cluster.connect(site, cluster.createDatabase())) {
       Queries.execute(connection, "CREATE TABLE items (id INT PRIMARY KEY, state VARCHAR(10))");
       Queries.execute(connection, "INSERT INTO items VALUES (1, 'kept')");
       long committedIndex =

@@ -48,6 +48,7 @@ class InsertIdsTest {
       value = {
         "(NULL, 4), (10, 3), (NULL, 5), (11, 6); VALUES(id); 1 2 10 4 5 11",
         "(NULL, 4), (10, 3), (NULL, 5); VALUES(id); 1 2 10 4 5",
+        "(NULL, 1), (4, 8), (NULL, 9); id; 1 2 3 4 5",
         "(NULL, 1), (4, 2), (8, 2), (NULL, 3); IF(buyer = 1, id, VALUES(id)); 1 8 4"
       })
   void explicitIdStoredByUpdateDoesNotAdvanceInterval(
