@@ -371,10 +371,13 @@ Seen once, or by reading. None has been reproduced as a bug of its own. The lead
 - One slow scan got 9001 after its first rows in a one-way partition. By reading, so does one whose shard's followers all started unverified after its cut (F158).
 - A running export appeared not to learn the address of a replaced node; `--resume` worked. Concurrent index builds each have their own bound on transactions (F157).
 - When abandoned nodes returned, running replicas became unverified, and `force-recovery` then refused, in one run.
+- By reading, a jump of positions raises the start floor of F141 too, which could briefly cause 1213 or 9001.
 - One build of the startup cache failed with status 137 on a busy machine.
 
-**Checks of 9fd846e0.** Of seeds 1 to 100,000, 100,000 pass. All 133 mutants were caught. Of 103 reproductions, 100 pass; the others are N11, N40 and the slow statements of N57.
-A model tester's record of 64 faults, 8,495 commits and 182,566 reads had no violation. A hold of two hours and the benchmark were not run. Seed 79645 is at the limit of its check (C1).
-`StatementCutIT` failed in 1 of 11 repetitions, with 1213, when an overloaded machine caused elections in its cluster (C18).
+**Checks of 89331305**, the last change of the product. Seeds 60,001 to 100,000 pass, and seeds 1 to 65,000 passed on the earlier dd86a71c. Seed 79645 is at the limit of its check (C1).
+Of 103 reproductions, 100 pass; the others are N11, N40 and the slow statements of N57. `verify --rate 100` passes on 256 shards through a site loss.
+A model tester's record of 43 faults, 19,376 acknowledged writes and 89,463 reads had no violation. A hold of two hours was not run.
+All 133 mutants were caught on 9fd846e0. The 22 in files that have changed since are caught too; `cache-outlives-recovery` needed another test case, because F159's fix hid it.
+On an overloaded machine, `StatementCutIT` failed in 1 of 11 repetitions, with 1213 after elections (C18), and `VerifyIT` once reported low availability.
 
-**Fixes that no second tester has run on real processes:** C16 and X-nodes-prepares-in-doubt's partial fix. The router's recheck of the epoch in F84 has no test.
+**Fixes that no second tester has run on real processes:** C16, F155 and X-nodes-prepares-in-doubt's partial fix. The router's recheck of the epoch in F84 has no test.
