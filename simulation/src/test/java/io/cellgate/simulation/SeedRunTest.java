@@ -62,14 +62,16 @@ final class SeedRunTest {
           "T4: many statements over all shards take a node of 213 replicas over the event limit",
       withExceptions = AssertionError.class)
   void longSnapshotsOf256ShardsOnSixNodesStayWithinTheEventLimit() {
-    for (long seed : new long[] {7, 12}) {
-      SeedRun.Result result = SeedRun.run(seed, 256, 2, null);
-      Throwable failure = result.failure();
-      if (failure != null && !failure.toString().contains("events in one second")) {
-        throw new IllegalStateException("Seed " + seed + " failed for another reason", failure);
-      }
-      assertPassed(result);
+    SeedRun.Result result = SeedRun.run(12, 256, 2, null);
+    if (result.failure() != null && !result.failure().toString().contains("events in one second")) {
+      throw new IllegalStateException("Seed 12 failed for another reason", result.failure());
     }
+    assertPassed(result);
+  }
+
+  @Test
+  void seedWithLongSnapshotsPassesWith256ShardsOnSixNodes() {
+    assertPassed(SeedRun.run(7, 256, 2, null));
   }
 
   @ParameterizedTest
